@@ -70,7 +70,7 @@ async def run_phases(
         paths = (deployment.directory / "models" / bank / "default" for bank in deployment.following_banks)
         has_exports = all((path / "current").exists() for path in paths)
         logs = {tuple(deployment.read_log(name)) for name in deployment.unrevoked_replicas}
-        return has_exited and has_exports and recorder.highest_round == final_round and len(logs) == 1
+        return has_exited and has_exports and recorder.highest_round >= final_round and len(logs) == 1
 
     await injector.wait_until(is_finished, "the end of the run")
     await asyncio.sleep(1)

@@ -5,7 +5,7 @@ import signal
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import cache
-from itertools import combinations
+from itertools import combinations, pairwise
 from pathlib import Path
 
 import msgspec
@@ -200,10 +200,12 @@ def check_quorum(record: RunRecord) -> Iterator[str]:
     """Quorum: each round has enough banks, none twice, and no abstention."""
     abstentions = {upload["body_digest"] for upload in record.select_events("upload", is_abstention=True)}
     quorum = record.settings["rounds"]["quorum"]
-    for commit in record.chain[1:]:
+    for parent, commit in pairwise(record.chain):
         banks = {bank for bank, digest, _ in commit["contributions"] if digest not in abstentions}
-        # A masked round whose sum cannot be obtained is skipped without any contribution.
-        is_empty = not commit["contributions"] and not commit.get("is_applied", True)
+        # A masked round whose seal is abandoned has no contribution, and must not count.
+        counts = [item["metrics"].get("abandoned_round_count", 0) for item in (parent, commit)]
+        is_abandoned = parent.get("masking") and counts[1] == counts[0] + 1
+        is_empty = is_abandoned and not commit["contributions"] and not commit.get("is_applied", True)
         if not is_empty and not quorum <= len(banks) == len(commit["contributions"]):
             yield f"round {commit['round']} merged {commit['contributions']}"
 

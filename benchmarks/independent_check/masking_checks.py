@@ -4,22 +4,24 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from benchmarks.independent_check.faults import MIN_WORKER_QUORUM
 from benchmarks.independent_check.record import Record, RunRecord
-from benchmarks.independent_check.recorder import Event
+from benchmarks.independent_check.recorder import Event, decode_statement
 from benchmarks.independent_check.unmasking import (
     RETIRED_DIRECTORY_NAME,
     find_markers,
     list_secrets,
     read_seeds,
 )
-from fallowmere.masking.envelopes import RoundContext
-from fallowmere.masking.keys import create_context
+from fallowmere.masking.envelopes import EnvelopeError, RoundContext, verify_envelope
+from fallowmere.masking.keys import create_context, decode_envelope
 from fallowmere.protocol.records import decode_record
 
 # The body of a request for mask sums: the run, the digest of the round's context, and that of the seal.
@@ -79,7 +81,8 @@ def check_one_sum(record: Record) -> Iterator[str]:
     for run in record.runs.values():
         for round_number, parent in enumerate(run.chain, 1):
             if parent.get("masking"):
-                requested = seals.pop((run.run, get_context(run, round_number).digest.hex()), set())
+                keys = ((run.run, context.digest.hex()) for context in list_contexts(run, round_number))
+                requested = set().union(*(seals.pop(key, ()) for key in keys))
                 commit = next(iter(run.chain[round_number:]), {"is_applied": False})
                 # A skipped or cancelled round may lack its sum. One replica asks nobody.
                 is_required = commit.get("is_applied", True) and len(record.logs) > 1
@@ -104,15 +107,37 @@ def list_release_requests(record: Record) -> list[tuple[str, str, str]]:
 
 
 def get_context(record: RunRecord, round_number: int) -> RoundContext:
-    """Return the context of the masked round `round_number`."""
+    """Return the context under which the masked round `round_number` began. Its retries have its layout."""
     parent = decode_record(json.dumps(record.chain[round_number - 1]).encode())
     return create_context(parent.run_id, round_number, parent.layout, parent.masking)
+
+
+def list_contexts(record: RunRecord, round_number: int) -> list[RoundContext]:
+    """Return that context, and each of a retry that a bank was told of."""
+    first = get_context(record, round_number)
+    proofs = {event["proof"] for event in record.select_events("notice", round=round_number - 1)}
+    maskings = {decode_statement(bytes.fromhex(proof))["masking"] for proof in proofs}
+    return [
+        first,
+        *(create_context(first.run_id, round_number, first.layout.source, item) for item in maskings),
+    ]
+
+
+def _find_context(record: RunRecord, upload: Event) -> RoundContext:
+    """Return the context for which the envelope of `upload` is signed."""
+    certified = decode_envelope(bytes.fromhex(upload["envelope"]))
+    keys = {certified.envelope.bank: Ed25519PublicKey.from_public_bytes(certified.key.public_key)}
+    for context in list_contexts(record, upload["round"]):
+        with suppress(EnvelopeError):
+            verify_envelope(context, certified.envelope, keys)
+            return context
+    raise EnvelopeError(f"the envelope of {upload['bank']} is for no context of round {upload['round']}")
 
 
 def list_seeds(record: RunRecord, upload: Event) -> list[bytes]:
     """Return the seeds of `upload`."""
     bundles = [*map(record.get_bundle, record.logs), *record.directory.glob(f"*/{RETIRED_DIRECTORY_NAME}/*")]
-    return read_seeds(get_context(record, upload["round"]), bytes.fromhex(upload["envelope"]), bundles)
+    return read_seeds(_find_context(record, upload), bytes.fromhex(upload["envelope"]), bundles)
 
 
 @cache

@@ -3,13 +3,14 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from benchmarks.independent_check.masking_checks import list_release_requests
+from benchmarks.independent_check.deployment import ROUNDS
+from benchmarks.independent_check.masking_checks import get_context, list_release_requests
 from benchmarks.independent_check.record import Record
 from benchmarks.independent_check.recorder import Event
 
 
 def check_restored_rounds(record: Record) -> Iterator[str]:
-    """The round that was open is skipped, no round has a second sum in any history, and rounds go on."""
+    """The open round's secret is abandoned, no secret has a second sum in any history, and rounds go on."""
     (restore,), seals = record.select_events("restore"), defaultdict(set)
     for run, context_digest, seal in list_release_requests(record):
         seals[run, context_digest].add(seal)
@@ -18,9 +19,12 @@ def check_restored_rounds(record: Record) -> Iterator[str]:
     )
     # The backup's mirror or staged write may have had one more record than its log.
     epoch = record.chain[restore["record_count"] - 1]["epoch"]
-    commits = [commit for commit in next(iter(record.runs.values())).chain if commit["epoch"] > epoch]
-    if commits[0]["contributions"]:
-        yield f"round {commits[0]['round']} was open in the backup, and was merged after the restore"
+    run_record = next(iter(record.runs.values()))
+    commit = next(commit for commit in run_record.chain if commit["epoch"] > epoch)
+    old_seals = seals[run_record.run, get_context(run_record, commit["round"]).digest.hex()]
+    is_retried = commit["attempt"] > ROUNDS["staleness_limit"] and commit.get("seal") not in old_seals
+    if commit["contributions"] and not is_retried:
+        yield f"round {commit['round']} was open in the backup, and was merged under its old secret"
     yield from (str(event) for event in _list_later_events(record, restore) if event["kind"] == "stall")
 
 

@@ -181,6 +181,7 @@ def _serve_after_restore(get_bank: Callable[[Record], str], kind: str = "notice"
 def _merge_open_round(record: Record) -> None:
     for commit in next(iter(record.runs.values())).chain:
         commit["contributions"] = commit["contributions"] or [["planted", _UNKNOWN_DIGEST, 0]]
+        commit["attempt"] = 0
 
 
 def _drop_tree_weights(record: Record) -> None:

@@ -153,7 +153,7 @@ async def test_one_submission_continues_from_the_model_of_restored_replicas(tmp_
         run = await deployment.submit(parent_run=lost)
         assert await deployment.promote_run(run) == lost_version
         spec = (await deployment.call_service("show_run", run))[1].spec
-        # The round that was open in the backup may have had a sum, so it is skipped.
+        # If the round that was open in the backup had a seal, it is skipped.
         assert spec.parent_run == lost
         assert spec.parent_round in (restored_round, restored_round + 1)
         for bank in deployment.banks:

@@ -174,6 +174,31 @@ def test_repeated_sum_differs_in_no_bank_or_in_three_unless_the_quorum_forbids_i
     assert len(set(script.commit()) ^ set(previous)) == expected_difference
 
 
+@pytest.mark.parametrize("earlier_sums", [("abcdefgh",), ("abcdefgh", "abcde"), ("abcde", "abcdefgh")])
+def test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round(earlier_sums):
+    script = start_round("abcdefgh", masking=MASKING, cohort_size=8, quorum=2)
+    script.machine.bypass_collection(script.now)
+    script.commit_merged(metrics={REPEATED_SUM_METRIC: 1.0}, earlier_sums=tuple(map(tuple, earlier_sums)))
+    script.advance()
+    script.upload("abcdefg")
+    script.advance(0.05)
+    accept_uploads(script, "abcdefg")
+    script.advance(0.5)
+    banks = set(script.commit())
+    assert all(len(banks ^ set(previous)) not in (1, 2) for previous in earlier_sums)
+
+
+@pytest.mark.parametrize(("rejected_banks", "expected_banks"), [("a", ()), ("ab", ("a", "b"))])
+def test_rejected_banks_block_a_round_only_if_its_quorum_needs_them(rejected_banks, expected_banks):
+    script = start_checks(uploaders="ab")
+    for bank in rejected_banks:
+        script.machine.reject_upload(1, bank, "its key is not the pinned one")
+    script.advance(1)
+    assert script.machine.list_blocking_banks(script.now) == ()
+    script.advance(2)
+    assert script.machine.list_blocking_banks(script.now) == expected_banks
+
+
 def test_top_ups_never_exceed_what_the_masked_sum_holds():
     layout = replace(LAYOUT, masking=MaskPlan((), (), max_contributor_count=4))
     script = start_checks("abcdefghij", layout=layout, cohort_size=2, timeout_seconds=100.0)

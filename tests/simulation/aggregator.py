@@ -239,6 +239,9 @@ class Aggregator(AggregatorState):
     def _advance_session(self, session, socket):
         for action in session.advance(get_process_time()):
             if isinstance(action, SendAssignment):
+                # This stands for the masking in the assignment's proof.
+                masking = self.core.collectors[action.run].directive.masking
+                self._world.retry_maskings[socket.peer.process.name, action.grant] = masking
                 self._world.faults.inject_after_assignment(self._name)
             socket.send_message(
                 action, self._world.scenario.view_bytes if getattr(action, "blobs", ()) else 0

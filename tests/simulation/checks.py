@@ -46,10 +46,10 @@ def check_committed_reads(history, policy):
 def check_quorum(history, policy):
     for parent, record in _pair_records(history):
         bank_count = len({entry.bank for entry in record.contributions})
-        # A masked round that can get no readable sum is committed without any contribution.
+        # `check_no_empty_round` says when a masked round may be committed without any contribution.
         is_empty = bank_count == 0 and record.is_skipped and parent.layout.is_masked
-        if bank_count < policy.quorum and not is_empty:
-            yield f"round {record.round} merged {bank_count} banks; the quorum is {policy.quorum}"
+        if bank_count < (quorum := history.quorums.get(record.epoch, policy.quorum)) and not is_empty:
+            yield f"round {record.round} merged {bank_count} banks; the quorum is {quorum}"
 
 
 def check_budget(history, policy):
@@ -120,14 +120,15 @@ def check_verification(history, policy):
     honest_banks = {transmission.bank for transmission in history.transmissions}
     for entry in history.entries.values():
         for attempt in entry.open_attempts:
-            if banks := honest_banks & attempt.rejections.keys():
+            if banks := (honest_banks - history.unpinned_banks) & attempt.rejections.keys():
                 yield f"round {attempt.round} rejected the honest {min(banks)}: {attempt.rejections}"
 
 
 def check_no_empty_round(history, policy):
-    """A round has a sum, unless a replica had yet to announce its key or may have lost the round's seal.
+    """A round has a sum, unless its layout is too small for a new cohort or its seal cannot be completed.
 
-    The second takes an old disk at one replica, and a new history id. The id alone is the product's claim.
+    A seal is void after an operator's change, if a replica had yet to announce its key, or with an old disk
+    at one replica and a new history id. The id alone is the product's claim.
     """
     announced_names = set()
     for (_, parent), (time, record) in pairwise(history.commits):
@@ -136,7 +137,12 @@ def check_no_empty_round(history, policy):
         announced_names |= {holder.name for holder in holders} - keyless_names
         has_old_disk = any(restore_time < time for restore_time in history.replica_restore_times)
         is_recovered = has_old_disk and (record.run_id, record.round) in history.recovered_rounds
-        if not (record.contributions or is_recovered or keyless_names - announced_names):
+        changes = {kind for kind, change_time in history.change_times.items() if change_time < time}
+        has_void_seal = (record.run_id, record.round) in history.sealed_rounds and (
+            is_recovered or changes or keyless_names - announced_names
+        )
+        has_small_layout = "cohort" in changes and parent.layout != record.layout
+        if not (record.contributions or has_void_seal or has_small_layout):
             yield f"round {record.round} has no sum"
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fallowmere.concurrency import get_loop_time, open_task_group
 from fallowmere.hashing import compute_digest
+from fallowmere.masking.keys import decode_masking
 from fallowmere.protocol import participant
 from fallowmere.protocol import session_actions as notices
 from fallowmere.protocol.bank_messages import (
@@ -30,7 +31,7 @@ from fallowmere.protocol.window import SlidingWindow
 from fallowmere.runs.catalog import decode_catalog
 from tests.simulation.aggregator import CONTROL_REQUEST_BYTES
 from tests.simulation.history import VALUE_BYTES, Computation, Read, Transmission, decode_value
-from tests.simulation.masked_uploads import MAX_COORDINATE, mask_value
+from tests.simulation.masked_uploads import MAX_COORDINATE, derive_key, mask_value
 from tests.simulation.scenario import FIRST_RUN
 
 SILENCE_TIMEOUT_SECONDS = 1.5
@@ -81,7 +82,7 @@ class _Client:
 
     def _compute_payload(self, assignment, is_oversized=False):
         """Return a new value, its payload and its envelope."""
-        rng, head, min_bank_count = self._rng, self._get_record(assignment), 1
+        rng, head, min_bank_count = self._rng, self._get_parent(assignment), 1
         value = payload = rng.randbytes(VALUE_BYTES)
         envelope = b""
         if head.layout.is_masked:
@@ -101,6 +102,11 @@ class _Client:
             is_oversized,
         )
         return value, payload, envelope
+
+    def _get_parent(self, assignment):
+        record = self._get_record(assignment)
+        masking = self._world.retry_maskings[self._name, assignment.grant]
+        return replace(record, masking=masking or record.masking)
 
     def _get_record(self, notice):
         return self._world.get_published_record(notice.run, notice.round)
@@ -209,8 +215,19 @@ class HonestClient(_Client):
         history.private_states[self._name, run] = self._progresses[run].private_state
         history.coverage["merged" if is_merged else "missed"] += 1
 
+    def _has_pinned_holders(self, assignment):
+        """The bank pins each coordinator's present key."""
+        masking = self._get_parent(assignment).masking
+        return not (masking and self._world.key_versions) or all(
+            holder.public_key in (b"", derive_key(self._world, holder.name).public_key().public_bytes_raw())
+            for holder in decode_masking(masking).holders
+        )
+
     async def _contribute(self, channel, assignment):
         run, base, attempt = assignment.run, self._accept_round(assignment), assignment.attempt
+        if not self._has_pinned_holders(assignment):
+            channel.socket.send_message(Decline(run))
+            return
         if not participant.get_reusable_payload(
             self._progresses[run], attempt, self._scenario.runs[run].policy
         ):

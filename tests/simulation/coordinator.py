@@ -6,10 +6,11 @@ from types import SimpleNamespace
 
 import msgspec
 
+from fallowmere.concurrency import get_loop_time
 from fallowmere.coordinator.epoch import EpochRunner, create_leader
 from fallowmere.coordinator.handlers import serve_link
 from fallowmere.coordinator.masking.epoch_masking import open_epoch_masking
-from fallowmere.coordinator.masking.store import decode_secret
+from fallowmere.coordinator.masking.store import decode_secret, get_run_prefix
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.service import RunService
 from fallowmere.failpoints import failpoint_handler
@@ -24,7 +25,7 @@ from fallowmere.training.state import RoundResult
 from tests.simulation.aggregator import fetch_total
 from tests.simulation.clocks import get_process_time
 from tests.simulation.history import get_serial, merge_state
-from tests.simulation.masked_uploads import KeyVerifier, decode_total, start_holder
+from tests.simulation.masked_uploads import KeyVerifier, decode_total, plan_capacity, start_holder
 from tests.simulation.scenario import FIRST_RUN, create_spec
 from tests.simulation.virtual_loop import current_process
 
@@ -44,14 +45,15 @@ class _Trainer:
     All runs have the same initial state, so only its run tells a payload for round 1 from another's.
     """
 
-    def __init__(self, plan):
+    def __init__(self, plan, layout):
         self._plan = plan
+        self._layout = layout
 
     def check_job(self, job):
         assert job == "job"
 
     def create_initial_round(self, budget_bytes, **models):
-        return RoundResult(b"0:initial state", True, b"view", (), {}, self._plan.layout, {})
+        return RoundResult(b"0:initial state", True, b"view", (), {}, self._layout, {})
 
     def load_state(self, chain, view, parts):
         return _State(chain)
@@ -69,9 +71,7 @@ class _Trainer:
 
     def _create_result(self, state, total):
         content = merge_state(state.round + 1, compute_digest(state.content), total)
-        return RoundResult(
-            content, True, b"view", (), {}, self._plan.layout, {"skipped": float(total % 7 == 0)}
-        )
+        return RoundResult(content, True, b"view", (), {}, self._layout, {"skipped": float(total % 7 == 0)})
 
     def export_model(self, state, result):
         return b"model"
@@ -82,7 +82,7 @@ class _StoredRun:
 
     def __init__(self, world, replica):
         self.spec = create_spec(FIRST_RUN)
-        self.policy = world.scenario.policy
+        self.policy = world.policy
         self._world = world
         self._replica = replica
 
@@ -100,12 +100,16 @@ class _RunFactory(RunFactory):
         self._replica = replica
         self._node = SimpleNamespace(run=SimpleNamespace(retention=RetentionSettings()))
         self._plans = world.scenario.runs
+        self._has_changing_cohort = "change_cohort" in world.scenario.fault_kinds
 
     def get_policy(self, spec):
-        return self._plans[spec.id].policy
+        return self.stored_run.policy if spec.id == FIRST_RUN else self._plans[spec.id].policy
 
     async def _get_trainer(self, spec):
-        return _Trainer(self._plans[spec.id])
+        plan, cohort_size = self._plans[spec.id], self.get_policy(spec).cohort_size
+        return _Trainer(
+            plan, plan_capacity(plan.layout, cohort_size) if self._has_changing_cohort else plan.layout
+        )
 
 
 class _UnsignedIndex:
@@ -136,6 +140,12 @@ class _ObservedLeadership:
         return values
 
     async def write(self, puts, deletes=()):
+        heads = {record.run_id: record for _, record in self._history.commits}
+        self._history.sealed_rounds |= {
+            (stream, head.round + 1)
+            for stream, head in heads.items()
+            if get_run_prefix(stream) + "seal" in puts
+        }
         replicas = await self._leadership.write(puts, deletes)
         self._add_entries(puts, deletes)
         return replicas
@@ -167,7 +177,11 @@ async def run_coordinator(world, replica):
             await serve_link(service.runner, aggregator, get_serial(aggregator), socket)
 
     async def create_runner(service, leadership):
-        leader = await create_leader(scenario.policy, scenario.parents, leadership, frozenset(), world.rng)
+        revoked_names = list(world.offline_revocations)
+        serials = frozenset(map(get_serial, revoked_names))
+        leader = await create_leader(scenario.policy, scenario.parents, leadership, serials, world.rng)
+        for member in revoked_names:
+            world.history.revocation_times.setdefault(member, get_loop_time())
         leader.observe_process_start(started_at)
         return EpochRunner(leader, leadership, partial(fetch_total, world.network), lambda: service.catalog)
 
@@ -185,10 +199,12 @@ async def run_coordinator(world, replica):
             for stream in leadership.list_streams():
                 await leadership.read_head(stream)
             async with open_epoch_masking(name, replica, leadership, holders, KeyVerifier()) as masking:
-                service = RunService(
-                    _RunFactory(world, replica), _UnsignedIndex(), replica, leadership, masking
-                )
+                factory = _RunFactory(world, replica)
+                if factory.stored_run.policy is not scenario.policy:
+                    world.history.quorums[leadership.epoch] = factory.stored_run.policy.quorum
+                service = RunService(factory, _UnsignedIndex(), replica, leadership, masking)
                 await service.open_store()
+                await world.faults.inject_at_takeover(service)
                 await service.run(
                     partial(create_runner, service, leadership), partial(announce_service, service)
                 )

@@ -149,6 +149,7 @@ class FaultInjector:
             )
 
     async def _revoke_member(self, runner, name):
+        self._world.history.add_change("revocation")
         with suppress(LeadershipLostError):
             await runner.revoke_certificates([get_serial(name)])
             self._world.history.revocation_times.setdefault(name, get_loop_time())

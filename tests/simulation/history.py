@@ -96,6 +96,10 @@ class History:
         failures: The cause of each run that has failed.
         recovered_rounds: The stream and number of each masked round that a leader found open in another
             replica history, which follows a restart of a majority without a confirmed disk.
+        sealed_rounds: The stream and number of each masked round whose seal a leader has begun to write.
+        quorums: That of each epoch, if the operator has changed it.
+        change_times: When the operator first made each kind of change that can void a seal or a layout.
+        unpinned_banks: The honest banks whose keys the coordinators have refused for a while.
         replica_restore_times: When a replica's disk was replaced by an old copy.
         private_states: By bank and run.
         revocation_times: When the revocation of each member returned.
@@ -111,6 +115,10 @@ class History:
     failures: dict = field(default_factory=dict)
     releases: list = field(default_factory=list)
     recovered_rounds: set = field(default_factory=set)
+    sealed_rounds: set = field(default_factory=set)
+    quorums: dict = field(default_factory=dict)
+    change_times: dict = field(default_factory=dict)
+    unpinned_banks: set = field(default_factory=set)
     replica_restore_times: list = field(default_factory=list)
     stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)
@@ -128,6 +136,9 @@ class History:
         if all(commit.record != record for commit in reversed(self.commits)):
             self.commits.append(Commit(get_loop_time(), record))
             self.commit_changes.notify()
+
+    def add_change(self, kind):
+        self.change_times.setdefault(kind, get_loop_time())
 
     def end_pauses(self, run):
         for stop in self.stops:

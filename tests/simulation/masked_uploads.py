@@ -1,10 +1,11 @@
 """Real masks and key holders for the simulated processes. Keys follow from names, and have no certificate."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.coordinator.masking.holder import LocalHolder
-from fallowmere.masking.envelopes import Masker
+from fallowmere.masking.envelopes import EnvelopeError, Masker
 from fallowmere.masking.fixed_point import encode_integers
 from fallowmere.masking.keys import (
     AnnouncedKey,
@@ -27,6 +28,16 @@ MASKED_LAYOUT = plan_layout(_SOURCE, 1, PlanSettings(contributor_count=8), {}, {
 REQUEST_TIMEOUT_SECONDS = 3.0
 
 
+def plan_capacity(layout, cohort_size):
+    """Return the masked `layout` with room for twice `cohort_size` payloads. Its format stays the same."""
+    return replace(layout, masking=replace(layout.masking, max_contributor_count=2 * cohort_size))
+
+
+def derive_key(world, name):
+    """Return the present key of the coordinator `name`."""
+    return derive_holder_key(name.encode() + b"'" * world.key_versions[name])
+
+
 def mask_value(head, bank, value, rng, min_bank_count=1, scale=1):
     """Return the payload and the encoded envelope of `value`. A `scale` above 1 evades the clipping."""
     context = create_context(head.run_id, head.round + 1, head.layout, head.masking)
@@ -45,7 +56,12 @@ def decode_total(total):
 
 
 class KeyVerifier:
+    def __init__(self, refused_banks=()):
+        self._refused_banks = refused_banks
+
     def verify_bank_key(self, certified):
+        if certified.envelope.bank in self._refused_banks:
+            raise EnvelopeError("its key is not the pinned one")
         return derive_bank_key(certified.envelope.bank.encode()).public_key()
 
     def list_valid_holders(self, holders):
@@ -74,9 +90,9 @@ class _RemoteHolder:
 
 def start_holder(world, name, replica):
     """Serve the key holder of the coordinator `name`, and return all holders as it reaches them."""
-    key = derive_holder_key(name.encode())
+    key = derive_key(world, name)
     node_key = NodeKey(key, AnnouncedKey(name, key.public_key().public_bytes_raw()))
-    holder = LocalHolder(replica, lambda: node_key, KeyVerifier())
+    holder = LocalHolder(replica, lambda: node_key, KeyVerifier(world.refused_banks))
 
     async def answer_request(socket):
         method, arguments = await socket.receive_message()

@@ -13,6 +13,7 @@ _AGGREGATOR = "fallowmere.protocol.aggregator:AggregatorCore"
 _RUNNER = "fallowmere.coordinator.epoch:EpochRunner"
 _DRIVER = "fallowmere.coordinator.rounds:RoundDriver"
 _PARTICIPATION = "fallowmere.protocol.participation:RoundParticipation.__init__"
+_ABANDONMENT = "fallowmere.masking.abandonment"
 _LEDGER = "fallowmere.protocol.ledger:Ledger"
 
 
@@ -203,6 +204,36 @@ PLANTED_BUGS = {
             "self._skip_round(RESTORE_REASON)",
         ),
         profile="masked_failover",
+    ),
+    "stored_seal_outlives_a_revocation": PlantedBug(
+        "revocation",
+        Mutation(f"{_ABANDONMENT}:_find_seal_violation", "= conditions.revoked_serials", "= frozenset()"),
+        profile="pause_at_takeover",
+    ),
+    "stored_seal_outlives_its_quorum": PlantedBug(
+        "quorum",
+        Mutation(f"{_ABANDONMENT}:_find_seal_violation", "len(seal.envelopes) < quorum", "False"),
+        profile="change_cohort",
+    ),
+    "open_round_outlives_its_cohort": PlantedBug(
+        "liveness",
+        Mutation(f"{_ABANDONMENT}:find_abandonment", "if capacity < ", "if False and capacity < "),
+        profile="change_cohort",
+    ),
+    "open_round_outlives_its_keys": PlantedBug(
+        "liveness",
+        Mutation(f"{_ABANDONMENT}:find_abandonment", " or _find_key_change(holders)", ""),
+        profile="rekey_coordinator",
+    ),
+    "rejections_keep_a_round_open": PlantedBug(
+        "liveness",
+        Mutation(f"{_ABANDONMENT}:find_abandonment", "if conditions.blocking_banks", "if False"),
+        profile="outdate_pins",
+    ),
+    "unsealed_round_is_committed_empty": PlantedBug(
+        "availability",
+        Mutation(f"{_ABANDONMENT}:find_abandonment", "keeps_number=True", "keeps_number=False"),
+        profile="rekey_coordinator",
     ),
     "unverified_upload_is_sealed": PlantedBug(
         "verification",

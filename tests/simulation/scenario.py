@@ -30,6 +30,15 @@ FAULT_KINDS = (
     "partition",
     "isolate_aggregator",
 )
+OPERATOR_FAULT_KINDS = (
+    "change_cohort",
+    "revoke_offline",
+    "pause_at_takeover",
+    "rekey_coordinator",
+    "outdate_pins",
+    "revoke_member",
+    "pause_run",
+)
 RUN_FAULT_KINDS = ("pause_run", "cancel_run")
 SCHEMA = Schema(numeric=("amount",), categorical=(), label="label", source="source", segment="segment")
 # The ledger keeps this much free, which is more than a whole masked upload of the simulation.
@@ -180,6 +189,30 @@ def draw_masked_scenario(rng):
         replica_count=replica_count,
         fault_kinds=scenario.fault_kinds + ("restore_replica",) * (replica_count > 1),
         merge_seconds=rng.choice((0.0, 0.1)),
+    )
+
+
+def draw_operator_scenario(rng, fault_kinds=()):
+    """A masked run that begins with a small cohort, whose operator acts between and during failovers."""
+    scenario = _draw_calm_scenario(rng)
+    policy = structs.replace(
+        scenario.policy,
+        bank_count=scenario.policy.bank_count + 2,
+        round_count=6,
+        cohort_size=rng.choice((2, 3)),
+        quorum=2,
+        timeout_seconds=rng.choice((2.0, 20.0)),
+        staleness_limit=rng.randint(0, 2),
+    )
+    return replace(
+        scenario,
+        policy=policy,
+        greedy_banks=("greedy-0", "greedy-1")[: rng.randint(0, 2)],
+        layout=MASKED_LAYOUT,
+        replica_count=rng.choice((1, 3, 3)),
+        fault_kinds=fault_kinds or tuple(kind for kind in OPERATOR_FAULT_KINDS if rng.random() < 0.5),
+        step_fault_rate=0.1,
+        merge_seconds=0.1,
     )
 
 

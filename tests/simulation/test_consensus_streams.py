@@ -173,16 +173,16 @@ def test_old_disk_skips_a_round_only_if_a_second_machine_has_rebooted(has_reboot
     check_scenario(inject_faults, 3, 3, StreamWorkload)
 
 
-@pytest.mark.parametrize(("replaced_count", "is_skipped"), [(1, False), (2, True), (3, True)])
-def test_round_is_skipped_only_if_a_majority_of_its_keys_is_replaced(replaced_count, is_skipped):
+@pytest.mark.parametrize(("replaced_count", "cause"), [(1, "replaced"), (2, "lost"), (3, "lost")])
+def test_secret_is_abandoned_once_any_of_its_keys_is_replaced(replaced_count, cause):
     async def inject_faults(replicas, workload, _):
         await workload.wait_for_recovery(round_count=4)
         for machine in get_machines(replicas)[:replaced_count]:
             workload.key_versions[machine.name] += 1
         await restart_replicas(replicas)
         await workload.wait_for_recovery(round_count=8)
-        assert len(workload.skip_reasons) == 2 * is_skipped
-        assert all("lost or invalid" in reason for reason in workload.skip_reasons)
+        assert len(workload.skip_reasons) == 2
+        assert all(f"{cause} or invalid" in reason for reason in workload.skip_reasons)
 
     check_scenario(inject_faults, 2, 3, StreamWorkload)
 

@@ -8,6 +8,7 @@ import pytest
 from fallowmere.failpoints import RoundPhase
 from tests.simulation.scenario import FAULT_KINDS
 from tests.simulation.world import run_schedule
+from tests.support.mutation import Mutation
 
 MIXED_SCHEDULE_COUNT = 200
 
@@ -63,6 +64,23 @@ def test_one_sum_is_unmasked_for_each_masked_round(first_seed):
     assert all(
         coverage[path] for path in ("upload_rejected", "fault:restore_replica", "run:pause", "pulled_sum")
     )
+
+
+@pytest.mark.parametrize("first_seed", [0, 20])
+def test_every_round_ends_rightly_under_the_operators_changes(first_seed):
+    coverage = run_schedules("operator", 20, first_seed)
+    assert coverage["round_retried"] and coverage["round_skipped"]
+
+
+def test_round_without_a_stored_secret_is_retried():
+    mutation = Mutation(
+        "fallowmere.coordinator.masking.epoch_masking:EpochMasking.prepare_commit",
+        "puts = store.encode_secret(",
+        "puts = {} if record.round == 0 else store.encode_secret(",
+    )
+    with mutation.apply():
+        result = run_schedule(0, "masked_failover")
+    assert result.violations == {} and result.history.coverage["round_retried"]
 
 
 def test_new_leader_completes_a_stored_seal_without_a_second_upload():

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import traceback
+from collections import Counter
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
@@ -22,8 +23,9 @@ from tests.simulation.clients import ClientDisk, GreedyClient, HonestClient
 from tests.simulation.clocks import get_process_time
 from tests.simulation.connections import Network
 from tests.simulation.coordinator import run_coordinator
-from tests.simulation.faults import MAX_OUTAGE_SECONDS, FaultInjector
+from tests.simulation.faults import MAX_OUTAGE_SECONDS
 from tests.simulation.history import History, Release
+from tests.simulation.operator_faults import OperatorFaultInjector
 from tests.simulation.replicas import run_replica_set
 from tests.simulation.run_requests import Operator
 from tests.simulation.scenario import (
@@ -33,6 +35,7 @@ from tests.simulation.scenario import (
     draw_masked_failover_scenario,
     draw_masked_scenario,
     draw_mixed_scenario,
+    draw_operator_scenario,
     draw_restored_bank_scenario,
     draw_revocation_scenario,
     draw_tight_budget_scenario,
@@ -44,6 +47,11 @@ PROFILES = {
     "mixed": (draw_mixed_scenario, {}),
     "concurrent": (draw_concurrent_scenario, {}),
     "masked": (draw_masked_scenario, {}),
+    "operator": (draw_operator_scenario, {}),
+    **{
+        kind: (partial(draw_operator_scenario, fault_kinds=(kind,)), {})
+        for kind in ("change_cohort", "pause_at_takeover", "rekey_coordinator", "outdate_pins")
+    },
     "failover": (draw_failover_scenario, {"single_upload": checks.check_single_upload}),
     "masked_failover": (draw_masked_failover_scenario, {"single_upload": checks.check_single_upload}),
     "aggregator_loss": (draw_aggregator_loss_scenario, {"no_abort": checks.check_no_abort}),
@@ -73,6 +81,11 @@ class World:
         processes: The latest run of each aggregator and bank.
         services: The `RunService` of each coordinator that believes it leads.
         published_records: What aggregators were told is committed, by run and round, in place of proofs.
+        retry_maskings: The `RunDirective.masking` of each assignment, by bank and grant.
+        policy: That of the provisioned run for the next leader.
+        key_versions: How often each coordinator's key was replaced.
+        refused_banks: Those whose keys differ from the coordinators' pins.
+        offline_revocations: The members that are revoked in the coordinators' bundles.
         unfinished_runs: For each honest bank, the runs whose end it has yet to learn.
     """
 
@@ -84,6 +97,8 @@ class World:
         self.replicas = self.network = None
         self.processes, self.programs, self.services, self.published_records = {}, {}, {}, {}
         self.epoch_starts = Signal()
+        self.retry_maskings, self.policy, self.key_versions = {}, scenario.policy, Counter()
+        self.refused_banks, self.offline_revocations = set(), []
         self.unfinished_runs = {bank: set() for bank in scenario.honest_banks}
         for run, plan in scenario.runs.items():
             if len(banks := scenario.list_approving_banks(run)) >= plan.policy.quorum:
@@ -97,7 +112,7 @@ class World:
             )
             for bank in scenario.honest_banks
         }
-        self.faults = FaultInjector(self)
+        self.faults = OperatorFaultInjector(self)
         self._program_types = {
             **dict.fromkeys(scenario.parents, Aggregator),
             **dict.fromkeys(scenario.honest_banks, HonestClient),
@@ -210,8 +225,8 @@ class World:
     def _count_event(self, event, **fields):
         self.history.coverage.update({event: 1, "pulled_sum": fields.get("pulled_sum_count", 0)})
         self.history.coverage["failed_sum"] += (fields.get("cause") or "").startswith("no partial sum")
-        if event == "round_skipped":
-            self.history.coverage[f"skip:{fields['cause']}"] += 1
+        if event in ("round_skipped", "round_retried"):
+            self.history.coverage[f"{event}:{fields['cause']}"] += 1
         if event == "run_status_changed" and fields["status"] == "failed":
             self.history.failures[fields["run"]] = fields["cause"]
             self.history.coverage["run:failed"] += 1

@@ -9,6 +9,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fallowmere.aggregator.accumulator import Accumulator, probe_spool
 from fallowmere.aggregator.payload_readers import MaskedReader, PlainReader
 from fallowmere.aggregator.status import AggregatorStatus, CollectorStatus
@@ -57,6 +59,11 @@ class _OpenRound:
     head: CommitRecord
     accumulator: Accumulator
     is_sum_pushed: bool
+    challenge: bytes
+
+    def is_current(self, head: CommitRecord, challenge: bytes) -> bool:
+        """A retry replaces the challenge, and a finished run has none until it is extended."""
+        return head is self.head and challenge in (b"", self.challenge)
 
 
 class AggregatorState:
@@ -116,8 +123,9 @@ class AggregatorState:
             self._close_round(run)
             self.upstream.discard_run(run)
         for run, collector in self.core.collectors.items():
-            if collector.head and (run not in self._rounds or collector.head is not self._rounds[run].head):
-                self._open_round(run, collector.head, directive.runs[run])
+            head, part, previous_round = collector.head, directive.runs[run], self._rounds.get(run)
+            if head and not (previous_round and previous_round.is_current(head, part.challenge)):
+                self._open_round(run, head, part)
         self._directives.notify()
         self._announce_change()
 
@@ -199,11 +207,15 @@ class AggregatorState:
         )
 
     def _open_round(self, run: str, head: CommitRecord, directive: RunDirective) -> None:
+        is_new_head = run not in self._rounds or self._rounds[run].head is not head
         self._close_round(run)
-        log_event("head_received", run=run, round=head.round)
-        self.upstream.publish(run, head, directive.blobs)
+        if is_new_head:
+            log_event("head_received", run=run, round=head.round)
+            self.upstream.publish(run, head, directive.blobs)
         is_pushed = is_sum_pushed(head.layout, directive.policy.cohort_size)
-        self._rounds[run] = _OpenRound(head, self._create_accumulator(run, head, directive), is_pushed)
+        parent = replace(head, masking=directive.masking or head.masking)
+        accumulator = self._create_accumulator(run, parent, directive)
+        self._rounds[run] = _OpenRound(head, accumulator, is_pushed, directive.challenge)
         self._latest_round = head.round
 
     def _close_round(self, run: str) -> None:

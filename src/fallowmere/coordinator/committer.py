@@ -1,6 +1,7 @@
 """Turns a round's total into a committed state."""
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -22,6 +23,7 @@ from fallowmere.masking.sealing import MergeTotal
 from fallowmere.protocol.actions import Seal
 from fallowmere.protocol.records import CommitRecord, Contribution, RunIdentity, compute_record_digest
 from fallowmere.protocol.settings import Policy
+from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC, list_repeated_sums
 from fallowmere.replication.leadership import Commit
 from fallowmere.replication.replica import Replica
 from fallowmere.stages.states import EvaluationState, TrainingState, TreeState
@@ -159,9 +161,15 @@ class Committer:
             record = replace(record, mask_sums=digest)
         return MergedRound(record, blobs, merged.result, merged.puts, merged.deletes)
 
-    async def skip_round(self, head: CommitRecord, attempt: int) -> MergedRound:
-        """Return the round after `head` without contributions, because it can get no readable sum."""
-        return await self._run_merge(head, attempt, (), partial(self._trainer.skip_round, self._state))
+    async def skip_round(
+        self, head: CommitRecord, attempt: int, sealed: Sequence[Contribution] = ()
+    ) -> MergedRound:
+        """Return the round after `head` without contributions. Its abandoned seal, if any, has `sealed`."""
+        merged = await self._run_merge(head, attempt, (), partial(self._trainer.skip_round, self._state))
+        if not (sealed and merged.record.metrics.get(REPEATED_SUM_METRIC)):
+            return merged
+        sums = (*merged.record.earlier_sums, tuple(entry.bank for entry in sealed))
+        return dataclasses.replace(merged, record=replace(merged.record, earlier_sums=sums))
 
     async def _run_merge(
         self,
@@ -176,6 +184,7 @@ class Committer:
             "round_merged",
             run=merged.record.spec_id,
             round=merged.record.round,
+            epoch=merged.record.epoch,
             arithmetic=describe_arithmetic(),
         )
         return await self._add_masking(merged)
@@ -232,6 +241,7 @@ class Committer:
             quorum=self.policy.quorum,
             bank_count=self.policy.bank_count,
             contributions=contributions,
+            earlier_sums=list_repeated_sums(parent) if parent and not result.is_applied else (),
             metrics=result.metrics,
             time=time.time(),
         )

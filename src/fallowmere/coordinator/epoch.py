@@ -171,7 +171,8 @@ class EpochRunner:
 
     def remove_run(self, run: str) -> None:
         """Stop granting and collecting for `run`, if it was added. Its driver must not run again."""
-        if self.drivers.pop(run, None) is not None:
+        # The end of the epoch may have interrupted a commit, which the leader then never confirms.
+        if self.drivers.pop(run, None) is not None and not self._is_over:
             self.leader.remove_run(run)
             self._announce_change()
 

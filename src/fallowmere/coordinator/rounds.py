@@ -102,7 +102,7 @@ class RoundDriver:
             assert self._committer is not None and self._committer.masking is not None
             self._checks = UploadChecks(machine, self._committer.masking, self._wake_leader)
         masked_round = self._checks and self._checks.masked_round
-        if not masked_round or masked_round.stored_seal or masked_round.skip_reason:
+        if not masked_round or masked_round.stored_seal or masked_round.abandonment:
             machine.bypass_collection(get_loop_time())
 
     async def run(self) -> None:
@@ -113,7 +113,10 @@ class RoundDriver:
                 task = group.create_task(self._prepare_merge(self._committer))
                 merged = await self._merge_round(self._committer)
                 task.cancel()
-            await self._commit_round(self._committer, merged)
+            if merged is None:
+                await self._retry_round(self._committer)
+            else:
+                await self._commit_round(self._committer, merged)
         # A finished run stays in the directives, without its state in memory.
         self._committer = None
 
@@ -161,10 +164,15 @@ class RoundDriver:
         if is_due and aggregator not in self._supplied_aggregators:
             self._supplied_aggregators.add(aggregator)
             directive = replace(directive, blobs=self._head_blobs)
+        if self._checks is not None:
+            masked_round = self._checks.masked_round
+            directive = replace(directive, challenge=masked_round.challenge)
+            if masked_round.masking != head.masking:
+                # The banks learn a retry's challenge digest and key holders from the proof.
+                head = replace(head, masking=masked_round.masking)
+                directive = replace(directive, masking=head.masking)
         if (proof := self._sign_record(head)) != link.sent_proof:
             directive = replace(directive, proof=proof)
-        if self._checks is not None:
-            directive = replace(directive, challenge=self._checks.masked_round.challenge)
         link.sent_round, link.sent_proof = head.round, proof
         return directive
 
@@ -191,17 +199,22 @@ class RoundDriver:
         if self.machine.phase is Phase.COLLECTING:
             await committer.prepare_merge()
 
-    async def _merge_round(self, committer: Committer) -> MergedRound:
+    async def _merge_round(self, committer: Committer) -> MergedRound | None:
+        """Return the round to commit, or None if it is to be retried under its number."""
         machine = self.machine
         if not machine.head.layout.is_masked or machine.phase is Phase.FAILED:
             collected = await self._collect_total()
             assert collected is not None
             return await committer.merge_round(machine.head, *collected)
         result = await self._unmask_round(self._checks.masked_round) if self._checks else _NO_SECRET
-        if isinstance(result, SkipRound):
-            log_event("round_skipped", run=machine.run, round=machine.round, cause=result.reason)
-            return await committer.skip_round(machine.head, machine.attempt)
-        return await committer.merge_unmasked(machine.head, result)
+        if isinstance(result, MergeTotal):
+            return await committer.merge_unmasked(machine.head, result)
+        event = "round_retried" if result.keeps_number else "round_skipped"
+        log_event(event, run=machine.run, round=machine.round, cause=result.reason)
+        if result.keeps_number:
+            return None
+        seal = self._checks.masked_round.seal if self._checks else None
+        return await committer.skip_round(machine.head, machine.attempt, seal.contributions if seal else ())
 
     async def _unmask_round(self, masked_round: MaskedRound) -> MergeTotal | SkipRound:
         async def bypass_on_skip() -> None:
@@ -220,7 +233,7 @@ class RoundDriver:
                 seal, total = collected
                 assert isinstance(total, MaskedSum)
                 result = await masked_round.seal_round(
-                    seal.attempt, seal.contributions, seal.envelopes, total
+                    seal.attempt, seal.contributions, seal.envelopes, total, seal.serials
                 )
             for task in tasks:
                 task.cancel()
@@ -296,22 +309,40 @@ class RoundDriver:
             and not request.children
         ]
 
-    async def _commit_round(self, committer: Committer, merged: MergedRound) -> None:
+    async def _wait_for_write(self) -> WriteEntry:
+        """Return the write of the `Commit` that the machine was just asked for."""
         self.is_writing = True
-        self.machine.request_commit(merged.record)
         self._wake_leader()
         await self._actions.wait_until(lambda: self._write)
         write, self._write = self._write, None
         assert write is not None
+        return write
+
+    async def _retry_round(self, committer: Committer) -> None:
+        machine, masking = self.machine, committer.masking
+        assert masking is not None
+        secret = await masking.draw_secret(machine.head, machine.policy.quorum)
+        machine.request_retry()
+        write = await self._wait_for_write()
+        await masking.replace_secret(secret, *encode_ledger_write(write.entry, write.obsolete))
+        machine.confirm_retry()
+        self._begin_collection()
+
+    async def _commit_round(self, committer: Committer, merged: MergedRound) -> None:
+        self.machine.request_commit(merged.record)
+        write = await self._wait_for_write()
         record = await committer.commit_merged(merged, *encode_ledger_write(write.entry, write.obsolete))
         await evaluate_failpoint(RoundPhase.PUBLISH, record.round)
         await self.announce_grants(write.entry)
         self.machine.confirm_commit(record, get_loop_time())
-        self.is_writing = False
-        self.open_round()
         max_bytes = MAX_ATTACHED_BLOB_BYTES // max(len(self._links), 1)
         self._head_blobs = _select_small_blobs(merged.client_blobs, max_bytes)
         self._supplied_aggregators.clear()
+        self._begin_collection()
+
+    def _begin_collection(self) -> None:
+        self.is_writing = False
+        self.open_round()
         self._pushed_sums.clear()
         self._announce_change()
 

@@ -5,8 +5,10 @@ from functools import cached_property
 
 import msgspec
 
+from fallowmere.concurrency import get_loop_time
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.events import log_event
+from fallowmere.masking.abandonment import RoundConditions
 from fallowmere.masking.envelopes import Envelope, EnvelopeError
 from fallowmere.masking.keys import decode_envelope
 from fallowmere.masking.verification import Acceptance, Opening, Rejection, Verifier
@@ -22,10 +24,10 @@ class UploadChecks:
     """
 
     def __init__(self, machine: RoundMachine, masking: EpochMasking, on_verdict: Callable[[], None]) -> None:
-        self.masked_round = masking.create_round(
-            machine.run, machine.head, machine.policy.quorum, self._receive_answer
-        )
         self._machine = machine
+        self.masked_round = masking.create_round(
+            machine.run, machine.head, machine.policy.quorum, self._receive_answer, self._get_conditions
+        )
         self._round_number = machine.round
         self._on_verdict = on_verdict
         self._evidence: dict[Envelope, list[Evidence]] = {}
@@ -58,6 +60,16 @@ class UploadChecks:
         for known in (opening, *self._early_openings.pop(envelope.bank, {}).values()):
             self._receive_answer(known)
         self.masked_round.check_envelope(evidence.envelope)
+
+    def _get_conditions(self) -> RoundConditions:
+        machine, policy = self._machine, self._machine.policy
+        return RoundConditions(
+            cohort_size=policy.cohort_size,
+            required_count=machine.open_round.required_count,
+            oldest_attempt=policy.get_oldest_attempt(machine.attempt),
+            revoked_serials=machine.revoked_serials,
+            blocking_banks=machine.list_blocking_banks(get_loop_time()),
+        )
 
     def _receive_answer(self, answer: Opening | Rejection) -> None:
         if isinstance(answer, Rejection):

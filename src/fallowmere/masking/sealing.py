@@ -50,6 +50,7 @@ class SealProposed(Struct, frozen=True):
     bank_keys: tuple[AnnouncedKey, ...] = ()
     attempt: int = 0
     contributions: tuple[Contribution, ...] = ()
+    serials: tuple[tuple[str, int], ...] = ()
 
 
 class SealAcknowledged(Struct, frozen=True):
@@ -77,9 +78,16 @@ class MergeTotal(Struct, frozen=True):
 
 
 class SkipRound(Struct, frozen=True):
-    """Commit the round as skipped. It never gets another sum."""
+    """Abandon the round's secret, which never gets another sum.
+
+    Attributes:
+        keeps_number: The round is retried with a new secret. Otherwise it has a seal, whose masks may have
+            been released, or an unfit layout. It is then committed without contributions, and the next round
+            repeats its work.
+    """
 
     reason: str
+    keeps_number: bool = False
 
 
 Event = Started | SealProposed | SealAcknowledged | Release | ReleaseRefusal | ReleaseTimedOut
@@ -127,11 +135,9 @@ class Sealer:
 
     def _start_round(self, event: Started) -> Action | None:
         if event.history_id != self._secret.history_id:
-            return self._skip_round(RESTORE_REASON)
+            return self._skip_round(RESTORE_REASON, keeps_number=event.stored_seal is None)
         if event.stored_seal is not None:
             return self._write_seal(event.stored_seal)
-        if self._quorum < self._secret.quorum:
-            return self._skip_round(f"the round began with a quorum of {self._secret.quorum}")
         self.phase = Phase.COLLECTING
         return None
 
@@ -146,6 +152,7 @@ class Sealer:
             event.bank_keys,
             event.attempt,
             event.contributions,
+            event.serials,
         )
 
     def _write_seal(self, seal: Seal) -> WriteSeal:
@@ -162,6 +169,6 @@ class Sealer:
         self.phase = Phase.DONE
         return MergeTotal(seal, total, self._mask_sums)
 
-    def _skip_round(self, reason: str) -> SkipRound:
+    def _skip_round(self, reason: str, keeps_number: bool = False) -> SkipRound:
         self.phase = Phase.DONE
-        return SkipRound(reason)
+        return SkipRound(reason, keeps_number)

@@ -14,18 +14,20 @@ RESTORE_REASON = "the round began before a restore, an override or a reboot of m
 
 
 class RoundSecret(msgspec.Struct, frozen=True):
-    """Written with the commit of the previous round, and never changed.
+    """Written with the commit of the previous round. A retry replaces it, unless the round has a seal.
 
     Attributes:
         history_id: Changes with each possible restore and each override. Either may have lost a seal whose
-            masks are released, so a round that began under another id is skipped.
+            masks are released, so a secret of another id never gets a release.
         quorum: No replica releases the masks of fewer banks.
+        masking: In a retry, what replaces the `CommitRecord.masking` of the previous round.
     """
 
     context: RoundContext
     challenge: bytes
     history_id: str
     quorum: int = 1
+    masking: bytes = b""
 
 
 class Seal(msgspec.Struct, frozen=True, dict=True):
@@ -35,6 +37,7 @@ class Seal(msgspec.Struct, frozen=True, dict=True):
         masked_total: The `MaskedSum.to_bytes` of the payloads of `envelopes`.
         bank_keys: The key that has signed each of `envelopes`.
         attempt, contributions: The values for the round's commit record.
+        serials: The name and certificate of each bank and aggregator in the total. 8324d74 stored none.
     """
 
     context_digest: bytes
@@ -43,6 +46,7 @@ class Seal(msgspec.Struct, frozen=True, dict=True):
     bank_keys: tuple[AnnouncedKey, ...] = ()
     attempt: int = 0
     contributions: tuple[Contribution, ...] = ()
+    serials: tuple[tuple[str, int], ...] | msgspec.UnsetType = msgspec.UNSET
 
     @cached_property
     def digest(self) -> bytes:

@@ -18,7 +18,10 @@ class WriteEntry:
 
 @dataclass(frozen=True)
 class Commit:
-    """Commit the record of `RoundMachine.request_commit` with `write`, then call `confirm_commit`."""
+    """Store `write` with the record of `RoundMachine.request_commit`, then call `confirm_commit`.
+
+    After `request_retry`, store it with the round's new secret, then call `confirm_retry`.
+    """
 
     run: str
     write: WriteEntry
@@ -39,6 +42,7 @@ class Seal:
 
     Attributes:
         envelopes: In a masked round, the accepted `Evidence.envelope` of each of `contributions`.
+        serials: The name and the certificate's serial number of each bank and aggregator in the sums.
     """
 
     run: str
@@ -47,6 +51,7 @@ class Seal:
     contributions: tuple[Contribution, ...]
     requests: tuple[SumRequest, ...]
     envelopes: tuple[bytes, ...] = ()
+    serials: tuple[tuple[str, int], ...] = ()
 
 
 @dataclass(frozen=True)

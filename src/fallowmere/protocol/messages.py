@@ -189,6 +189,7 @@ class RunDirective(Struct, frozen=True, kw_only=True):
         blobs: The small client blobs of `head` by digest, in one directive on each link.
         proof: The leader's signature of the run's latest record, unless the aggregator has it from this link.
         challenge: The secret of the open round's checks, if it is masked. No bank may learn it.
+        masking: If the open round is a retry, what replaces the `CommitRecord.masking` of its parent.
         is_closing: The leader waits for nothing but the aggregators' batches.
         quorum_share: The quorum divided by the number of banks that a round selects.
         work_seconds: An assignment that takes at most this long fits an extended round; 0 if unknown.
@@ -204,6 +205,7 @@ class RunDirective(Struct, frozen=True, kw_only=True):
     blobs: dict[str, bytes] = {}
     proof: bytes = b""
     challenge: bytes = b""
+    masking: bytes = b""
     attempt: int
     is_closing: bool
     is_sealed: bool

@@ -13,7 +13,7 @@ from fallowmere.protocol.records import CommitRecord, Contribution, get_upload_s
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.tree import is_sum_pushed
-from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC, Verdicts
+from fallowmere.protocol.verdicts import Verdicts, list_repeated_sums
 from fallowmere.protocol.window import get_request_bound
 
 # A round that waits for budget looks at its candidates again after this time, or after a ledger entry.
@@ -33,6 +33,8 @@ class OpenRound:
         budget_wait_at: When the round last lacked banks while a candidate had no budget.
         is_stalled: The held and the working banks are fewer than the quorum.
         lacks_banks_since: Since when the candidates have been fewer than the quorum.
+        blocked_since: Since when only the rejected banks could have made up for that.
+        required_count: The latest result of `get_required_count`.
         budget_wait_sequence: The ledger sequence number at `budget_wait_at`.
         overdue_sequence: Grants up to this sequence number stay valid, but nothing waits for them.
         closing_at: When the leader stopped waiting for uploads.
@@ -58,7 +60,8 @@ class OpenRound:
         self.started_at = math.inf
         self.budget_wait_at = -math.inf
         self.is_stalled = False
-        self.lacks_banks_since = math.inf
+        self.lacks_banks_since = self.blocked_since = math.inf
+        self.required_count = policy.quorum
         self.budget_wait_sequence = -1
         self.overdue_sequence = 0
         self.closing_at: float | None = None
@@ -87,14 +90,20 @@ class OpenRound:
         is_enough = self.verdicts.count_sealable(participation.list_contributions()) >= quorum
         return quorum if is_enough else held_count + 1
 
+    def needs_rejected_banks(self, participation: RoundParticipation) -> bool:
+        """Return whether the candidates, which are too few, would be enough with the rejected banks."""
+        rejected_count = len(self.verdicts.rejections)
+        missing_count = max(self.required_count - rejected_count, 0)
+        return rejected_count > 0 and participation.has_candidates(missing_count)
+
     def select_sealable(self, holdings: Holdings) -> Holdings | None:
         """Return the part of `holdings` that may be sealed, or `None` if that lacks the quorum."""
         quorum, head = self.policy.quorum, self.head
         sealable = self.verdicts.select_sealable(chain(*holdings.values()), get_max_contributor_count(head))
         if len(sealable) < quorum:
             return None
-        if self.verdicts.is_masked and head.metrics.get(REPEATED_SUM_METRIC):
-            widened = self.verdicts.widen_difference(sealable, head.contributions, quorum)
+        if self.verdicts.is_masked and (previous_sums := list_repeated_sums(head)):
+            widened = self.verdicts.widen_differences(sealable, previous_sums, quorum)
             self.withheld_banks, sealable = {entry.bank for entry in sealable - widened}, widened
         return {name: [entry for entry in entries if entry in sealable] for name, entries in holdings.items()}
 

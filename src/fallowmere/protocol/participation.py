@@ -96,6 +96,11 @@ class RoundParticipation:
         """Return the held contributions."""
         return [contribution for _, contribution in self.held.values()]
 
+    def get_serial(self, bank: str) -> int:
+        """Return the serial number of the certificate under which `bank` uploaded its held contribution."""
+        aggregator, _ = self.held[bank]
+        return self._views[aggregator].report.serials[bank]
+
     def find_refusal(self, bank: str) -> str | None:
         """Return why `bank` refuses the run, if it does."""
         return next((view.refusals[bank] for view in self._views.values() if bank in view.refusals), None)

@@ -10,7 +10,7 @@ from fallowmere.codec.view_parts import ViewPart
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 
-COMMIT_FORMAT_VERSION = 5
+COMMIT_FORMAT_VERSION = 6
 MAX_PERMANENT_SNAPSHOT_BYTES = 4 << 20
 # With five key holders and a certificate for RSA-4096, an envelope has about 4 kB.
 MAX_ENVELOPE_BYTES = 6144
@@ -71,6 +71,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         bank_count: The banks that its leader had configured, from which a default quorum follows; 0 before
             version 5.
         contributions: What was merged, ordered by bank.
+        earlier_sums: If this round was skipped and the next repeats its values: the banks of the earlier
+            sums of those values, and of a seal that was not merged.
         replicas: In version 1, the replicas that had fsynced the blobs. A later record is stored
             together with its blobs, so the event `round_committed` names them.
         time: The leader's wall clock, for display only.
@@ -103,6 +105,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     quorum: int
     bank_count: int = 0
     contributions: tuple[Contribution, ...]
+    earlier_sums: tuple[tuple[str, ...], ...] = ()
     replicas: tuple[str, ...] = ()
     metrics: dict[str, float]
     time: float

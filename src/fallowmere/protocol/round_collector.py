@@ -36,6 +36,7 @@ class RoundCollector:
         self.recent_views: deque[str] = deque(maxlen=RECENT_VIEW_COUNT)
         self.contributions: dict[str, Contribution] = {}
         self.serials: dict[str, int] = {}
+        self._challenge = directive.challenge
         self._evidence: dict[str, Evidence] = {}
         self._unreported_evidence: set[str] = set()
         self._payload_attempts: dict[tuple[str, str], int] = {}
@@ -52,6 +53,9 @@ class RoundCollector:
         if directive.head and (self.head is None or directive.head.round > self.head.round):
             self._open_round(directive.head)
         is_unsealed = self.is_sealed and not directive.is_sealed
+        # After a restore, a retry's attempt may be no later than that of the payloads under the old secret.
+        has_new_secret = directive.challenge not in (b"", self._challenge)
+        self._challenge = directive.challenge or self._challenge
         self.directive = directive
         if self.head:
             self.candidates.open_attempt(self.head.round, directive.attempt)
@@ -61,7 +65,7 @@ class RoundCollector:
             is_excluded = bank in directive.rejections or is_revoked(
                 bank, self.serials[bank], revoked_serials
             )
-            if is_excluded or self.is_stale(contribution.attempt):
+            if has_new_secret or is_excluded or self.is_stale(contribution.attempt):
                 del self.contributions[bank], self.serials[bank]
                 self.batch = None
         self._unreported_evidence |= directive.missing_evidence

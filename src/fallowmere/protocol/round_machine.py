@@ -6,7 +6,8 @@
        +----------------------+
 
 In a masked round, only accepted uploads are sealed, and the caller replicates the seal and unmasks its sum
-during MERGING, from which no transition leads back. `bypass_collection` enters MERGING without a `Seal`.
+during MERGING. `bypass_collection` enters MERGING without a `Seal`. Only a retry, for which the caller draws
+a new secret, leads back from there to the same round.
 
 Only the ledger and the commit records are durable. Each commit carries the ledger entry with the next round's
 grants. A new leader continues the open attempt, and learns from the reports which contributions exist.
@@ -45,13 +46,15 @@ from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC, Policy
 from fallowmere.protocol.sharing import Arbiter
 from fallowmere.protocol.status import Phase
 from fallowmere.protocol.sum_tracker import SumTracker
-from fallowmere.protocol.tree import build_sum_requests
+from fallowmere.protocol.tree import build_sum_requests, walk_requests
 
 # After the cutoff, batches and verdicts are awaited for as long as the quorum took, within these bounds.
 MIN_BATCH_WAIT_SECONDS = 0.25
 MAX_BATCH_WAIT_SECONDS = 2.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
 BLOCKED_ATTEMPT_SECONDS = 3.0
+# A round whose quorum needs rejected banks waits this long for others, and twice as long after each retry.
+REJECTION_WAIT_SECONDS = 2.0
 
 
 class RoundMachine:
@@ -60,7 +63,7 @@ class RoundMachine:
     Attributes:
         last_merged_rounds: The latest round that merged each bank. The caller may add earlier epochs' rounds.
         written_sequence: The sequence number of its latest ledger entry in this epoch, or 0.
-        is_committing: Its `Commit` awaits `confirm_commit`.
+        is_committing: Its `Commit` awaits `confirm_commit` or `confirm_retry`.
     """
 
     phase: Phase
@@ -91,6 +94,8 @@ class RoundMachine:
         self._outbox = scheduler.outbox
         self._grant_planner = GrantPlanner(scheduler, arbiter, policy, self.cohorts)
         self._merged_record: CommitRecord | None = None
+        self._is_retry_due = False
+        self._rejection_wait_seconds = REJECTION_WAIT_SECONDS
         self._begin_round(head, opened_at)
         scheduler.membership.observe_bank_count(policy.bank_count)
         for member in scheduler.membership.members.values():
@@ -111,6 +116,16 @@ class RoundMachine:
         """How many attempts at the open round were aborted."""
         return self.open_round.attempt
 
+    @property
+    def revoked_serials(self) -> frozenset[int]:
+        """Those of the scheduler."""
+        return self._scheduler.revoked_serials
+
+    def list_blocking_banks(self, now: float) -> tuple[str, ...]:
+        """Return the rejected banks if the round has waited long enough for others to replace them."""
+        state, seconds = self.open_round, min(self._rejection_wait_seconds, self.policy.timeout_seconds)
+        return tuple(sorted(state.verdicts.rejections)) if now >= state.blocked_since + seconds else ()
+
     # Events
 
     def observe_report(self, aggregator: str, report: RunReport, now: float) -> None:
@@ -119,7 +134,11 @@ class RoundMachine:
         self._observe_candidates(report.candidate_changes.candidates)
         state.latencies.observe_report(aggregator, report, now)
         if report.head_round == state.head.round and self.phase in (Phase.COLLECTING, Phase.SUMMING):
-            for evidence in filter(state.verdicts.add_evidence, report.evidence):
+            # A stale payload may be masked under the secret that a retry has replaced.
+            oldest_attempt = self.policy.get_oldest_attempt(state.attempt)
+            stale_banks = {entry.bank for entry in report.contributions if entry.attempt < oldest_attempt}
+            fresh = (evidence for evidence in report.evidence if evidence.bank not in stale_banks)
+            for evidence in filter(state.verdicts.add_evidence, fresh):
                 self._outbox.actions.append(VerifyUpload(self.run, state.number, evidence))
 
     def accept_upload(self, round_number: int, evidence: Evidence, min_bank_count: int) -> None:
@@ -160,6 +179,8 @@ class RoundMachine:
         is_aborting = write and write.is_abort and write.entry.run_id == self.head.run_id
         if self._merged_record is not None and write is None:
             self._begin_commit(self._merged_record, now)
+        elif self._is_retry_due and write is None:
+            self._begin_retry(now)
         elif self.phase is Phase.COLLECTING and not is_aborting:
             state = self.open_round
             if write is None and len(state.verdicts.rejections) > len(state.get_durable_rejections()):
@@ -206,7 +227,21 @@ class RoundMachine:
         self.measurements.observe_commit(state, now)
         self.is_committing = False
         self._scheduler.confirm_write()
+        self._rejection_wait_seconds = REJECTION_WAIT_SECONDS
         self._begin_round(record, now)
+
+    def request_retry(self) -> None:
+        """Have `advance` return a `Commit` that makes all payloads stale, and lifts the rejections."""
+        assert self.phase is Phase.MERGING and not self.is_committing
+        self._is_retry_due = True
+
+    def confirm_retry(self) -> None:
+        """Collect the open round again: the entry of its `Commit` and its new secret are durable."""
+        assert self.is_committing
+        self.is_committing = False
+        self._scheduler.confirm_write()
+        self._rejection_wait_seconds *= 2
+        self._begin_round(self.head, self.open_round.opened_at)
 
     # Collection
 
@@ -250,6 +285,12 @@ class RoundMachine:
         write = self._begin_write(OpenAttempt(record.run_id, record.round + 1, 0, {}), grants, now)
         self._outbox.actions.append(Commit(self.run, write))
 
+    def _begin_retry(self, now: float) -> None:
+        self._is_retry_due, self.is_committing = False, True
+        attempt = self.attempt + self.policy.staleness_limit + 1
+        write = self._begin_write(OpenAttempt(self.head.run_id, self.round, attempt, {}), (), now)
+        self._outbox.actions.append(Commit(self.run, write))
+
     def _write_entry(self, attempt: int, grants: tuple[Grant, ...], now: float) -> None:
         """Have `grants` and the rejections recorded. A later `attempt` than the open one aborts that."""
         change = OpenAttempt(self.head.run_id, self.round, attempt, dict(self.open_round.verdicts.rejections))
@@ -266,7 +307,7 @@ class RoundMachine:
         """Seal, abort or issue grants, in this order of priority, if any of them is due."""
         state = self.open_round
         participation = state.get_participation(now)
-        quorum = state.get_required_count(participation)
+        quorum = state.required_count = state.get_required_count(participation)
         if participation.held or participation.working:
             state.leave_queue()
         if state.timer is None and (participation.held or state.list_fresh_grants()):
@@ -279,6 +320,7 @@ class RoundMachine:
             timer.observe_count(len(participation.held), quorum, now)
             is_timed_out = self._outbox.has_passed(timer.started_at + self._get_timeout(participation), now)
             if len(participation.held) >= quorum:
+                state.blocked_since = math.inf
                 self._close_round(participation, timer, is_timed_out, now)
                 return
             if self._outbox.has_passed(timer.get_top_up_time(self.cohorts.quorum_durations), now):
@@ -288,6 +330,8 @@ class RoundMachine:
         state.is_stalled = len(participation.held) + len(participation.working) < quorum
         lacks_banks = state.is_stalled and not participation.has_candidates(quorum)
         state.lacks_banks_since = min(state.lacks_banks_since, now) if lacks_banks else math.inf
+        is_blocked = lacks_banks and state.needs_rejected_banks(participation)
+        state.blocked_since = min(state.blocked_since, now) if is_blocked else math.inf
         if self._scheduler.pending_write is not None:
             return
         if is_timed_out:
@@ -359,7 +403,14 @@ class RoundMachine:
         requests = build_sum_requests(self.run, state.number, holdings, self._scheduler.parents, relays)
         contributions = tuple(sorted(chain(*holdings.values())))
         envelopes = state.verdicts.list_envelopes(contributions)
-        seal = Seal(self.run, state.number, state.attempt, contributions, requests, envelopes)
+        serials = (
+            *((entry.bank, participation.get_serial(entry.bank)) for entry in contributions),
+            *(
+                (request.aggregator, participation.members[request.aggregator].serial)
+                for request in walk_requests(requests)
+            ),
+        )
+        seal = Seal(self.run, state.number, state.attempt, contributions, requests, envelopes, serials)
         self.phase = Phase.SUMMING
         self.sums.begin_seal(seal, participation.members, now)
         self._outbox.actions.append(seal)

@@ -1,13 +1,20 @@
 """Which uploads of an open round may be sealed. A masked one must first pass the key holders' checks."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from fallowmere.protocol.groups import MIN_GROUP_SIZE
 from fallowmere.protocol.messages import Evidence
-from fallowmere.protocol.records import Contribution
+from fallowmere.protocol.records import CommitRecord, Contribution
 
 # Reported as 1 before a round in which each bank uploads nearly the same values as in the previous one.
 REPEATED_SUM_METRIC = "next_repeats_sum"
+
+
+def list_repeated_sums(head: CommitRecord) -> tuple[tuple[str, ...], ...]:
+    """Return the banks of each latest sum whose values the round after `head` repeats."""
+    if not head.metrics.get(REPEATED_SUM_METRIC):
+        return ()
+    return tuple(filter(None, [*head.earlier_sums, tuple(entry.bank for entry in head.contributions)]))
 
 
 class Verdicts:
@@ -60,15 +67,25 @@ class Verdicts:
         accepted = [entry for entry in contributions if not self.is_pending(entry)]
         return self._apply_minimums(sorted(accepted, key=self._get_min_bank_count)[:max_count])
 
-    def widen_difference(
-        self, sealable: set[Contribution], previous: Iterable[Contribution], quorum: int
+    def widen_differences(
+        self, sealable: set[Contribution], previous_sums: Sequence[Sequence[str]], quorum: int
+    ) -> set[Contribution]:
+        """Return the most of `sealable` that `_widen_difference` leaves for each of `previous_sums`."""
+        widened = sealable
+        for previous in previous_sums:
+            widened = self._widen_difference(widened, previous, quorum)
+        # A bank that one comparison leaves out can narrow the difference of another.
+        return sealable if widened == sealable else self.widen_differences(widened, previous_sums, quorum)
+
+    def _widen_difference(
+        self, sealable: set[Contribution], previous: Sequence[str], quorum: int
     ) -> set[Contribution]:
         """Return the most of `sealable` whose banks are those of `previous`, or differ in a whole group.
 
         The difference of two sums of the same values is the sum of the banks that are in only one of them.
         If no such subset has `quorum` banks, this returns `sealable`.
         """
-        previous_banks = {entry.bank for entry in previous}
+        previous_banks = set(previous)
         common = sorted(entry for entry in sealable if entry.bank in previous_banks)
         missing_count = MIN_GROUP_SIZE - (len(sealable) + len(previous_banks) - 2 * len(common))
         if missing_count <= 0:

@@ -66,11 +66,11 @@ class HolderDirectory:
             await self._changes.wait_until(self._has_all_reachable_keys, ANNOUNCEMENT_TIMEOUT_SECONDS)
             self._has_waited = True
         while not await self._changes.wait_until(self._has_majority_of_keys, 5 * KEY_POLL_SECONDS):
-            names = [holder.name for holder in self._list_holders() if not holder.public_key]
+            names = [holder.name for holder in self.list_holders() if not holder.public_key]
             log_event(
                 "key_holders_missing", reason=f"{', '.join(names)} have no valid masking key of their own"
             )
-        return self._list_holders()
+        return self.list_holders()
 
     def take_key_entries(self) -> Entries:
         """Return the entries of the keys that have changed since the last call, for the next write."""
@@ -117,11 +117,10 @@ class HolderDirectory:
         return all(name in self._held_keys for name in self.names if self._replica.is_reachable(name))
 
     def _has_majority_of_keys(self) -> bool:
-        return sum(bool(holder.public_key) for holder in self._list_holders()) >= get_majority(
-            len(self.names)
-        )
+        return sum(bool(holder.public_key) for holder in self.list_holders()) >= get_majority(len(self.names))
 
-    def _list_holders(self) -> tuple[AnnouncedKey, ...]:
+    def list_holders(self) -> tuple[AnnouncedKey, ...]:
+        """Return each coordinator's present key, which is empty unless it is valid and distinct."""
         announced = [self._keys.get(name, AnnouncedKey(name)) for name in self.names]
         # A key that two coordinators share would give each the seeds of both.
         by_key = {

@@ -1,6 +1,6 @@
 """The masking of all runs during one leader epoch: the interface that the epoch runner calls."""
 
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
 from typing import NamedTuple
@@ -12,8 +12,9 @@ from fallowmere.coordinator.masking import store
 from fallowmere.coordinator.masking.directory import HolderDirectory, HolderKeyVerifier
 from fallowmere.coordinator.masking.masked_round import AnswerHandler, MaskedRound
 from fallowmere.coordinator.masking.messages import ForwardedOpenings, HolderApi
+from fallowmere.masking.abandonment import RoundConditions
 from fallowmere.masking.envelopes import hash_challenge
-from fallowmere.masking.keys import RoundMasking, create_context, decode_masking, encode_masking
+from fallowmere.masking.keys import RoundMasking, create_context, encode_masking
 from fallowmere.masking.sealing import Started
 from fallowmere.masking.seals import RoundSecret, Seal
 from fallowmere.masking.streams import generate_seed
@@ -21,6 +22,8 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.replication.writes import RESIDENT_PREFIX, Entries
+
+_NO_HISTORY_ID = "none"
 
 
 class PreparedCommit(NamedTuple):
@@ -47,15 +50,30 @@ class EpochMasking:
         self._confirm_commit(record.run_id, record.round - 1)
         puts: Entries = {}
         if record.layout.is_masked:
-            challenge = generate_seed()
-            masking = RoundMasking(hash_challenge(challenge), await self._directory.select_holders())
-            record = replace(record, masking=encode_masking(masking))
-            context = create_context(record.run_id, record.round + 1, record.layout, record.masking)
-            secret = RoundSecret(context, challenge, self._leadership.history_id, record.quorum)
-            puts = store.encode_secret(secret)
+            secret = await self.draw_secret(record, record.quorum)
+            record = replace(record, masking=secret.masking)
+            puts = store.encode_secret(replace(secret, masking=b""))
         deletes = self._list_keys(record.run_id)
         self._prepared[record.run_id] = record.round, puts
         return PreparedCommit(record, puts | self._directory.take_key_entries(), deletes)
+
+    async def draw_secret(self, head: CommitRecord, quorum: int) -> RoundSecret:
+        """Return a new secret for the round after `head`. Wait until a majority of the holders has keys."""
+        challenge = generate_seed()
+        holders = await self._directory.select_holders()
+        masking = encode_masking(RoundMasking(hash_challenge(challenge), holders))
+        context = create_context(head.run_id, head.round + 1, head.layout, masking)
+        return RoundSecret(context, challenge, self._leadership.history_id, quorum, masking)
+
+    async def replace_secret(self, secret: RoundSecret, puts: Entries, deletes: Sequence[str]) -> None:
+        """Store the `secret` of an open round that has no seal, in one write with `puts` and `deletes`."""
+        run_id, entries = secret.context.run_id, store.encode_secret(secret)
+        assert store.decode_seal(self._entries, run_id) is None
+        old_keys = [key for key in self.discard_run(run_id) if key not in entries]
+        self._entries.update(entries)
+        await self._leadership.write(
+            puts | entries | self._directory.take_key_entries(), [*deletes, *old_keys]
+        )
 
     def discard_run(self, run_id: str) -> list[str]:
         """Forget a run that has ended, and return the keys to delete."""
@@ -65,18 +83,25 @@ class EpochMasking:
         return sorted(keys)
 
     def create_round(
-        self, run: str, head: CommitRecord, quorum: int, on_answer: AnswerHandler
+        self,
+        run: str,
+        head: CommitRecord,
+        quorum: int,
+        on_answer: AnswerHandler,
+        get_conditions: Callable[[], RoundConditions] = RoundConditions,
     ) -> MaskedRound:
         """Return the round after the committed `head`, which has `masking`. The caller must `run` it."""
         self._confirm_commit(head.run_id, head.round)
-        context = create_context(head.run_id, head.round + 1, head.layout, head.masking)
         secret = store.decode_secret(self._entries, head.run_id)
+        masking = secret.masking if secret and secret.masking else head.masking
+        context = create_context(head.run_id, head.round + 1, head.layout, masking)
         if secret is None or secret.context.digest != context.digest:
-            raise ValueError(f"round {context.round} of run {run} has no stored secret")
+            # 8324d74 could delete it. A secret of no history is abandoned at once.
+            secret = RoundSecret(context, b"", _NO_HISTORY_ID)
         started = Started(self._leadership.history_id, store.decode_seal(self._entries, head.run_id))
-        holders, write_seal = decode_masking(head.masking).holders, partial(self._write_seal, head.run_id)
+        write_seal = partial(self._write_seal, head.run_id)
         masked_round = MaskedRound(
-            run, secret, holders, started, quorum, self._directory, write_seal, on_answer
+            run, secret, masking, started, quorum, self._directory, write_seal, on_answer, get_conditions
         )
         self._open_rounds[head.run_id] = masked_round
         return masked_round

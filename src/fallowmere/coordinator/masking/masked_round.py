@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from itertools import islice
 
-from fallowmere.concurrency import Signal, get_loop_time, open_task_group
+from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.coordinator.masking.directory import HolderDirectory
 from fallowmere.coordinator.masking.messages import (
     ForwardedOpenings,
@@ -14,7 +14,13 @@ from fallowmere.coordinator.masking.messages import (
     SealNotice,
 )
 from fallowmere.events import log_event
-from fallowmere.masking.keys import AnnouncedKey, decode_envelope
+from fallowmere.masking.abandonment import (
+    HOLDER_TIMEOUT_SECONDS,
+    HolderConditions,
+    RoundConditions,
+    find_abandonment,
+)
+from fallowmere.masking.keys import decode_envelope, decode_masking
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.sealing import (
     MergeTotal,
@@ -36,9 +42,7 @@ MAX_OPEN_REQUEST_COUNT = 8
 MAX_BATCH_ENVELOPE_COUNT = 32
 # For payloads of this size, the holders draw the sample of the checks while the banks compute.
 MIN_PREPARED_PAYLOAD_BYTES = 50_000
-HOLDER_POLL_SECONDS = 0.25
-# How long too few holders may be reachable, among a majority of the replicas, before the round is skipped.
-HOLDER_TIMEOUT_SECONDS = 3.0
+CONDITION_POLL_SECONDS = 0.25
 NO_HOLDER_INDEX = -1
 
 AnswerHandler = Callable[[Opening | Rejection], None]
@@ -49,23 +53,29 @@ class MaskedRound:
 
     Attributes:
         stored_seal: The seal of an earlier leader. The round takes no uploads then; call `complete_seal`.
-        skip_reason: Why the round can get no sum, once that is known.
+        seal: That one or this leader's, from before its write. Its masks may have been released.
+        masking: The encoded `RoundMasking` of `secret`.
+        abandonment: Why `secret` can get no sum, once that is known.
     """
 
     def __init__(
         self,
         run: str,
         secret: RoundSecret,
-        holders: Sequence[AnnouncedKey],
+        masking: bytes,
         started: Started,
         quorum: int,
         directory: HolderDirectory,
         write_seal: Callable[[Seal], Awaitable[list[str]]],
         on_answer: AnswerHandler,
+        get_conditions: Callable[[], RoundConditions],
     ) -> None:
         self.context, self.challenge = secret.context, secret.challenge
         self._reference = RoundReference(run, self.context.run_id, self.context.digest)
-        self._holders = holders
+        self.masking, self.seal = masking, started.stored_seal
+        self._secret, self._quorum = secret, quorum
+        self._get_conditions, self._conditions = get_conditions, RoundConditions()
+        self._holders = holders = decode_masking(masking).holders
         self._names = [holder.name for holder in holders]
         self._directory = directory
         self._write_seal = write_seal
@@ -76,16 +86,21 @@ class MaskedRound:
         self._sealer = Sealer(secret, self._leader_index, quorum)
         action = self._sealer.handle_event(started)
         self.stored_seal = action.seal if isinstance(action, WriteSeal) else None
-        self.skip_reason = action.reason if isinstance(action, SkipRound) else self._describe_lost_keys()
         self._queues: dict[str, dict[bytes, None]] = {name: {} for name in capable_names}
         self._is_collecting = action is None
         self._written_seal: Seal | None = None
         self._changes = Signal()
+        self.abandonment = action if isinstance(action, SkipRound) else self._judge_round()
+
+    @property
+    def skip_reason(self) -> str | None:
+        """The reason of `abandonment`."""
+        return self.abandonment.reason if self.abandonment else None
 
     async def run(self) -> None:
-        """Stream the envelopes and watch the holders, until cancelled."""
+        """Stream the envelopes and judge the round, until cancelled."""
         async with open_task_group() as tasks:
-            tasks.create_task(self._watch_holders())
+            tasks.create_task(self._watch_conditions())
             for name in self._queues:
                 tasks.create_task(self._stream_envelopes(name, tasks))
                 tasks.create_task(self._announce_seal(name))
@@ -102,11 +117,9 @@ class MaskedRound:
             for opening in forwarded.openings:
                 self._on_answer(opening)
 
-    async def wait_for_skip(self) -> str:
-        """Return `skip_reason` as soon as there is one."""
-        while self.skip_reason is None:
-            await self._changes.next_change.wait()
-        return self.skip_reason
+    async def wait_for_skip(self) -> None:
+        """Return as soon as there is an `abandonment`."""
+        await self._changes.wait_until(lambda: self.abandonment)
 
     async def seal_round(
         self,
@@ -114,17 +127,18 @@ class MaskedRound:
         contributions: Sequence[Contribution],
         envelopes: Sequence[bytes],
         total: MaskedSum,
+        serials: tuple[tuple[str, int], ...] = (),
     ) -> MergeTotal | SkipRound:
         """Replicate the round's one seal, and return its readable sum. `total` is that of `envelopes`."""
-        if self.skip_reason is not None:
-            return SkipRound(self.skip_reason)
+        if self.abandonment is not None:
+            return self.abandonment
         certified = list(map(decode_envelope, envelopes))
         signed_envelopes, keys = (
             tuple(item.envelope for item in certified),
             tuple(item.key for item in certified),
         )
         action = self._sealer.handle_event(
-            SealProposed(signed_envelopes, total, keys, attempt, tuple(contributions))
+            SealProposed(signed_envelopes, total, keys, attempt, tuple(contributions), serials)
         )
         if not isinstance(action, WriteSeal):
             raise ValueError(f"round {self.context.round} of run {self._reference.run} already has a seal")
@@ -132,14 +146,14 @@ class MaskedRound:
 
     async def complete_seal(self) -> MergeTotal | SkipRound:
         """Return the readable sum of `stored_seal`."""
-        if self.skip_reason is not None:
-            return SkipRound(self.skip_reason)
+        if self.abandonment is not None:
+            return self.abandonment
         assert self.stored_seal is not None
         return await self._unmask_seal(self.stored_seal)
 
     async def _unmask_seal(self, seal: Seal) -> MergeTotal | SkipRound:
         self._is_collecting = False
-        self._written_seal = seal
+        self.seal = self._written_seal = seal
         self._changes.notify()
         names = await self._write_seal(seal)
         fields = {"run": self._reference.run, "round": self.context.round}
@@ -165,11 +179,11 @@ class MaskedRound:
             tasks = [group.create_task(request_masks(name)) for name in self._queues]
             action = None
             while not isinstance(action, MergeTotal | SkipRound):
-                await self._changes.wait_until(lambda: answers or self.skip_reason, HOLDER_TIMEOUT_SECONDS)
+                await self._changes.wait_until(lambda: answers or self.abandonment, HOLDER_TIMEOUT_SECONDS)
                 if answers:
                     action = self._sealer.handle_event(answers.pop())
-                elif self.skip_reason is not None:
-                    action = SkipRound(self.skip_reason)
+                elif self.abandonment is not None:
+                    action = self.abandonment
                 elif pending_names.isdisjoint(self._list_available_names()):
                     action = self._sealer.handle_event(ReleaseTimedOut())
             for task in tasks:
@@ -208,25 +222,30 @@ class MaskedRound:
         capable_names = self._directory.list_capable_names(self._holders)
         return [name for name in capable_names if name in self._queues and self._directory.is_serving(name)]
 
-    def _describe_lost_keys(self) -> str | None:
-        capable_names = self._directory.list_capable_names(self._holders)
-        has_own_seeds = self._leader_index == NO_HOLDER_INDEX or self._directory.own_name in capable_names
-        if has_own_seeds and len(capable_names) >= get_majority(len(self._names)):
-            return None
-        lost_names = [name for name in self._names if name not in capable_names]
-        return f"the round's keys of {', '.join(lost_names)} are lost or invalid"
+    def _judge_round(self, outage_seconds: float = 0.0) -> SkipRound | None:
+        # From the write of a seal on, a revocation waits for the commit.
+        if self._written_seal is None:
+            self._conditions = self._get_conditions()
+        holders = HolderConditions(
+            announced=self._holders,
+            current=self._directory.list_holders(),
+            capable_names=self._directory.list_capable_names(self._holders),
+            outage_seconds=outage_seconds,
+        )
+        return find_abandonment(self._secret, self.seal, self._quorum, self._conditions, holders)
 
-    async def _watch_holders(self) -> None:
-        directory, available_at = self._directory, get_loop_time()
-        while self.skip_reason is None:
-            await asyncio.sleep(HOLDER_POLL_SECONDS)
-            available_names = self._list_available_names()
-            has_replicas = sum(map(directory.is_serving, directory.names)) >= get_majority(
-                len(directory.names)
-            )
-            if len(available_names) >= get_majority(len(self._names)) or not has_replicas:
-                available_at = get_loop_time()
-            self.skip_reason = self._describe_lost_keys()
-            if get_loop_time() - available_at > HOLDER_TIMEOUT_SECONDS:
-                self.skip_reason = f"of the round's key holders, only {available_names} can answer"
+    def _has_holder_outage(self) -> bool:
+        """Return whether too few of the round's holders can answer, although those of a new secret could."""
+        directory = self._directory
+        names = directory.list_capable_names(directory.list_holders())
+        has_replicas = sum(map(directory.is_serving, names)) >= get_majority(len(directory.names))
+        return has_replicas and len(self._list_available_names()) < get_majority(len(self._names))
+
+    async def _watch_conditions(self) -> None:
+        outage_seconds = 0.0
+        while self.abandonment is None:
+            await asyncio.sleep(CONDITION_POLL_SECONDS)
+            # Counted in polls, so that a pause of this process is no outage of the holders.
+            outage_seconds = outage_seconds + CONDITION_POLL_SECONDS if self._has_holder_outage() else 0.0
+            self.abandonment = self._judge_round(outage_seconds)
         self._changes.notify()

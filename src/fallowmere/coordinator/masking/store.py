@@ -1,7 +1,7 @@
 """The replicated entries of masking: each coordinator's key, and each run's secret and seal.
 
 masking/keys/NAME               the latest `AnnouncedKey` of a coordinator
-masking/runs/RUN_ID/secret      the `RoundSecret`, written by the commit of the previous round
+masking/runs/RUN_ID/secret      the `RoundSecret`, written by the commit of the previous round or by a retry
 masking/runs/RUN_ID/seal        the number of earlier parts, and the last part of the encoded `Seal`
 masking/runs/RUN_ID/part/INDEX  an earlier part of a seal that is too large for one write
 """

@@ -1,0 +1,22 @@
+# A round without a sum was committed empty, and counted
+
+**Found by** an independent tester (a model), whose record check showed an empty round after each reboot of the coordinators.
+
+**How it showed.** A run with `rounds.count` lost one step, and an extension by one round trained nothing. A stall of 3 s did the same in a first round, whose third replica had not yet
+announced its key. After such a round, two evaluation sums could differ in one bank.
+
+**Cause.** Only a commit could draw a new secret. The stages saw the empty sum as a round, and the rule for evaluation sums looked only at the latest record.
+
+**Fix.** A round without a seal is retried under its number: one write stores a new secret, lifts the rejections, and raises the attempt beyond the staleness limit. Aggregators and banks
+already drop stale payloads, so they needed only the new keys, which come with the directive and the proof. The leader ignores the evidence of stale payloads, which it would otherwise reject.
+
+A round with a seal cannot keep its number, because its masks may have been released. Nor can one whose layout must change, which is part of the committed state. These still commit an empty record.
+The state counts them, the stages never see them, and `rounds.count` excludes them. The record names the banks of the evaluation sums that the next one must not nearly repeat.
+
+**Not done.** A reboot between a seal and its commit still leaves such a record. Completing that seal would need each holder to store that it has released it, which is one more fsync in every round.
+The limit of 1,000 rounds for a run without `rounds.count` includes these records.
+
+**Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6.
+
+**Tests.** `test_rounds_without_a_sum_count_towards_nothing`, `test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round`, and the simulation, whose `check_no_empty_round`
+now accepts an empty round only with a seal or a changed layout.
