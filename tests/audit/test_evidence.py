@@ -194,6 +194,31 @@ def set_other_arithmetic(run):
         store_events(run / replica / "events.jsonl", events)
 
 
+def drop_events(run, name, round_number):
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        kept = [event for event in events if (event["event"], event.get("round")) != (name, round_number)]
+        store_events(run / replica / "events.jsonl", kept)
+
+
+def test_false_metric_is_a_violation_only_if_the_leaders_arithmetic_is_known(run):
+    change_record(run, ROUND_COUNT, metrics={"skipped": 0.0, "evaluation_loss_difference": -1.0})
+    assert_audit(run, 1, f"round {ROUND_COUNT} is not the merge")
+    drop_events(run, "round_merged", ROUND_COUNT)
+    assert_audit(run, 3, "that no log names")
+
+
+def test_late_merge_of_a_deposed_leader_does_not_date_a_commit(run):
+    drop_events(run, "round_committed", 5)
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        for event in events:
+            if (event["event"], event.get("round")) == ("round_merged", 5):
+                event |= {"epoch": event["epoch"] - 1, "monotonic": event["monotonic"] + 1000}
+        store_events(run / replica / "events.jsonl", events)
+    assert_audit(run, 0, "no leader's log has the time of the commit")
+
+
 def test_first_round_with_an_earlier_encoding_is_excused_only_for_another_release(run, monkeypatch):
     for module in (scaling_fit, scaling):
         monkeypatch.setattr(module, "SPLIT_VERSION", scaling.SPLIT_VERSION + 1)

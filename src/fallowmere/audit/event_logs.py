@@ -156,10 +156,14 @@ class AttemptAborted(_Event, tag="attempt_aborted"):
 
 
 class RoundMerged(_Event, tag="round_merged"):
-    """A leader computed a state for `round` with the software and the processor type `arithmetic`."""
+    """A leader computed a state for `round` with the software and the processor type `arithmetic`.
+
+    Up to 8324d74, it has no `epoch`.
+    """
 
     round: int
     arithmetic: str
+    epoch: int | None = None
 
 
 class RoundCommitted(_Event, tag="round_committed"):

@@ -1,7 +1,7 @@
 """What the leaders logged, as a second source beside the commit records."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from fallowmere.audit.event_logs import (
@@ -13,6 +13,7 @@ from fallowmere.audit.event_logs import (
     RoundMerged,
     TermStarted,
 )
+from fallowmere.protocol.records import CommitRecord
 
 
 @dataclass
@@ -22,8 +23,9 @@ class LeaderEvidence:
     Attributes:
         grant_attempts: The attempt of each pair of round and grant sequence number.
         arithmetics: For each round, `describe_arithmetic` of every leader that merged it.
-        publication_times: The monotonic time before which no leader knew a round to be committed.
-        clock_id: The clock of `publication_times`, or None unless all coordinators used the same one.
+        commit_times, takeover_times: When a leader first logged a round's commit, or began with it as head.
+        merge_times: When the leader of each epoch merged each round, by round and epoch.
+        clock_id: The monotonic clock of these times, or None unless all coordinators used the same one.
     """
 
     commits: list[RoundCommitted] = field(default_factory=list)
@@ -31,27 +33,37 @@ class LeaderEvidence:
     releases: list[MasksReleased] = field(default_factory=list)
     grant_attempts: dict[tuple[int, int], int] = field(default_factory=dict)
     arithmetics: dict[int, set[str]] = field(default_factory=dict)
-    publication_times: dict[int, float] = field(default_factory=dict)
+    commit_times: dict[int, float] = field(default_factory=dict)
+    takeover_times: dict[int, float] = field(default_factory=dict)
+    merge_times: dict[tuple[int, int | None], float] = field(default_factory=dict)
     clock_id: str | None = None
+
+    def find_publication_time(self, records: Sequence[CommitRecord], round_number: int) -> float | None:
+        """Return a time before which no leader knew round `round_number` to be committed, or None."""
+        record, *successors = records[round_number : round_number + 2]
+        # A successor publishes the commit of a leader that was paused before it could log it.
+        has_takeover = any(successor.epoch != record.epoch for successor in successors)
+        if round_number in self.commit_times and (round_number in self.takeover_times or not has_takeover):
+            return min(self.commit_times[round_number], self.takeover_times.get(round_number, math.inf))
+        # A deposed leader may merge the round after another has committed it.
+        return self.merge_times.get((round_number, record.epoch))
 
 
 def collect_leader_evidence(logs: Iterable[NodeLog]) -> LeaderEvidence:
     """Combine the `logs` of all coordinators."""
     evidence = LeaderEvidence()
     clock_ids: set[str | None] = set()
-    takeovers: list[TermStarted] = []
-    merges: list[RoundMerged] = []
     for log in logs:
         clock_ids |= {process.clock_id for process in log.processes} or {None}
         for event in (event for process in log.processes for event in process.events):
             match event:
                 case RoundCommitted():
                     evidence.commits.append(event)
-                    _note_publication(evidence, event.round, event.monotonic)
+                    _keep_earliest(evidence.commit_times, event.round, event.monotonic)
                 case TermStarted():
-                    takeovers.append(event)
+                    _keep_earliest(evidence.takeover_times, event.round - 1, event.monotonic)
                 case RoundMerged():
-                    merges.append(event)
+                    evidence.merge_times.setdefault((event.round, event.epoch), event.monotonic)
                     evidence.arithmetics.setdefault(event.round, set()).add(event.arithmetic)
                 case AttemptAborted():
                     evidence.aborts.append(event)
@@ -59,21 +71,10 @@ def collect_leader_evidence(logs: Iterable[NodeLog]) -> LeaderEvidence:
                     evidence.releases.append(event)
                 case GrantsIssued():
                     evidence.grant_attempts[event.round, event.sequence] = event.attempt
-    logged_rounds = set(evidence.publication_times)
-    for takeover in takeovers:
-        # A successor publishes the commit of a leader that was paused before it could log it.
-        if takeover.round - 1 in logged_rounds:
-            _note_publication(evidence, takeover.round - 1, takeover.monotonic)
-    for merge in merges:
-        # The event of the commit may have been lost, so a takeover is no lower bound for this round.
-        if merge.round not in logged_rounds:
-            _note_publication(evidence, merge.round, merge.monotonic)
     if len(clock_ids) == 1:
         evidence.clock_id = clock_ids.pop()
     return evidence
 
 
-def _note_publication(evidence: LeaderEvidence, round_number: int, time: float) -> None:
-    evidence.publication_times[round_number] = min(
-        time, evidence.publication_times.get(round_number, math.inf)
-    )
+def _keep_earliest(times: dict[int, float], round_number: int, time: float) -> None:
+    times[round_number] = min(time, times.get(round_number, math.inf))

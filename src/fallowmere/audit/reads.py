@@ -72,10 +72,11 @@ class ReadChecker:
             notice, self._records[round_number]
         ):
             self._findings.add_violation(f"{bank} received another round {round_number} than was committed")
-        elif shares_clock and round_number not in self._leaders.publication_times:
-            self._findings.add_gap("no leader's log has the time of the commit", f"round {round_number}")
-        elif shares_clock and notice.monotonic < self._leaders.publication_times[round_number]:
-            self._findings.add_violation(f"{bank} received round {round_number} before it was committed")
+        elif shares_clock:
+            if (published_at := self._leaders.find_publication_time(self._records, round_number)) is None:
+                self._findings.add_gap("no leader's log has the time of the commit", f"round {round_number}")
+            elif notice.monotonic < published_at:
+                self._findings.add_violation(f"{bank} received round {round_number} before it was committed")
 
 
 def check_downloads(

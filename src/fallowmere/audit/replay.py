@@ -29,6 +29,9 @@ from fallowmere.training.state_deltas import StateHeader, decode_delta
 from fallowmere.training.views import ViewDelta, decode_view_blob
 
 _EARLIER_RELEASE_GAP = "not recomputed, because an earlier release merged it"
+_UNKNOWN_ARITHMETIC = "a release and a processor that no log names"
+# From this format on, a record has exactly the metrics of its merge.
+_MIN_METRICS_FORMAT_VERSION = 6
 
 
 class Replayer:
@@ -99,7 +102,7 @@ class Replayer:
 
     def list_other_arithmetics(self, round_number: int) -> set[str]:
         """Return those of the leaders that merged `round_number` which differ from this process's."""
-        return self._leaders.arithmetics.get(round_number, set()) - {describe_arithmetic()}
+        return self._leaders.arithmetics.get(round_number, {_UNKNOWN_ARITHMETIC}) - {describe_arithmetic()}
 
     def _sum_payloads(self, parent: CommitRecord, record: CommitRecord, run: str) -> UploadSum | None:
         if not record.contributions:
@@ -210,7 +213,10 @@ class Replayer:
 
 
 def describes_result(record: CommitRecord, result: RoundResult) -> bool:
-    """Return whether `record` names the state, the view and the layout of `result`."""
+    """Return whether `record` names the state, the view, the layout and the metrics of `result`.
+
+    The metrics decide the end of a run and its promotion.
+    """
     return record == replace(
         record,
         state=compute_digest(result.state),
@@ -219,6 +225,7 @@ def describes_result(record: CommitRecord, result: RoundResult) -> bool:
         view=compute_digest(result.view),
         view_parts=result.view_parts,
         layout=result.layout,
+        metrics=result.metrics if record.format_version >= _MIN_METRICS_FORMAT_VERSION else record.metrics,
     )
 
 
