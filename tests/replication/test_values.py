@@ -1,7 +1,7 @@
 """A large resident value stays out of etcd and reaches every disk, and etcd waits until it has been sent."""
 
 import asyncio
-import os
+import random
 import socket
 
 import aiohttp
@@ -16,7 +16,8 @@ from tests.support.replica_cluster import WAIT_SECONDS, provision_replicas
 from tests.support.replica_tasks import run_replicas, wait_for_leader
 
 KEY = RESIDENT_PREFIX + "seal"
-VALUE = b"\x90" + os.urandom(300_000)
+# A part of a seal may begin with any byte.
+VALUE = REFERENCE_MARKER + random.Random(0).randbytes(300_000)
 
 
 @pytest.mark.parametrize("is_transfer_lost", [False, True])

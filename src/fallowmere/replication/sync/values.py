@@ -17,7 +17,8 @@ from fallowmere.replication.ports import Storage
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.writes import DATA_PREFIX, RESIDENT_PREFIX, Changes, Entries
 
-# Resident values are MessagePack, in which nothing begins with this byte.
+# Small resident values are MessagePack, in which nothing begins with this byte. A large one may begin with
+# it, and etcd has those that a generation was seeded with, so a reference is also told by its size.
 REFERENCE_MARKER = b"\xc1"
 MIN_REFERENCED_BYTES = 1024
 # A follower that lags by more writes reads etcd's latest revision instead.
@@ -63,7 +64,7 @@ class Values:
         """
         resolved = dict(changes)
         for key, value in changes.items():
-            if value and key.startswith(_KEY_PREFIX) and value.startswith(REFERENCE_MARKER):
+            if value and key.startswith(_KEY_PREFIX) and _is_reference(value):
                 digest = value.removeprefix(REFERENCE_MARKER).decode()
                 if is_live:
                     await self._blobs.wait_for_transfer(partial(self._find_in_memory, digest))
@@ -82,6 +83,10 @@ class Values:
                     if compute_digest(value := await peer.read_value(digest)) == digest:
                         return value
         raise DataUnavailableError(f"no reachable replica has the value of {key}")
+
+
+def _is_reference(value: bytes) -> bool:
+    return value.startswith(REFERENCE_MARKER) and len(value) < MIN_REFERENCED_BYTES
 
 
 def _select_large_values(changes: Changes) -> Entries:
