@@ -9,6 +9,7 @@ from fallowmere.errors import InputError
 from fallowmere.events import EVENT_FILE_NAME
 from fallowmere.protocol.records import compute_record_digest, encode_record
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME
+from fallowmere.replication.mirror import MIRROR_FILE_NAME
 from fallowmere.replication.mirror_state import MirrorState
 from fallowmere.replication.reports import PeerIncarnation
 from fallowmere.replication.witness import Witness, get_witness_path
@@ -59,6 +60,26 @@ def test_set_changes_only_before_the_first_round_or_under_the_override(tmp_path,
     bind_names(tmp_path, names, is_forced=True)
     with pytest.raises(InputError, match="lists a, b, c"):
         bind_names(tmp_path, "abc")
+
+
+@pytest.mark.parametrize("inherited_names", ["abc", "ab"])
+@pytest.mark.parametrize("has_logged", [False, True])
+def test_upgrade_while_at_most_one_replica_has_logged_round_zero(tmp_path, has_logged, inherited_names):
+    for name in "abc":
+        (tmp_path / name).mkdir()
+    for name in inherited_names:
+        (tmp_path / name / MIRROR_FILE_NAME).touch()
+    if has_logged:
+        write_records(tmp_path / "a")
+    bindings = {name: ReplicaSetBinding(tmp_path / name, name, "abc", False) for name in "abc"}
+    # An empty directory gets a mirror when its replica starts, and proves nothing by that.
+    (tmp_path / "c" / MIRROR_FILE_NAME).touch()
+    for name in "cba":
+        if bindings[name].wait_reason:
+            bindings[name].accept_reports(
+                {key: item.get_report() for key, item in bindings.items() if key != name}
+            )
+    assert (bindings["a"].wait_reason is None) == (inherited_names == "abc" or not has_logged)
 
 
 @pytest.mark.parametrize("names", ["a", "abc"])

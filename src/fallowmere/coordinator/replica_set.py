@@ -21,6 +21,7 @@ from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.refusals import RefusalError
 from fallowmere.replication.commit_log import has_records
+from fallowmere.replication.mirror import MIRROR_FILE_NAME
 from fallowmere.transport.client import CONNECTION_ERRORS, create_session, raise_for_refusal
 from fallowmere.transport.identity import Role
 from fallowmere.transport.server import get_peer
@@ -36,11 +37,17 @@ _CHANGE_ADVICE = 'follow "Change the set of coordinators" in docs/recovery.md'
 
 
 class ReplicaSetReport(msgspec.Struct, frozen=True):
-    """A coordinator's configured `names`, and what its state directory holds."""
+    """A coordinator's configured `names`, and what its state directory holds.
+
+    Attributes:
+        is_inherited: This process found a mirror but no stored set, so the directory belongs to the run even
+            if it has yet to log a round.
+    """
 
     names: tuple[str, ...]
     has_records: bool
     is_stored: bool
+    is_inherited: bool = False
 
 
 class ReplicaSetBinding:
@@ -56,10 +63,14 @@ class ReplicaSetBinding:
         self.wait_reason: str | None = None
         self._directory, self._own_name = state_directory, own_name
         stored_names = _read_names(state_directory / REPLICA_SET_FILE_NAME)
+        self._is_inherited = stored_names is None and (state_directory / MIRROR_FILE_NAME).exists()
         if stored_names == self.names:
             return
-        if is_forced or not has_records(state_directory):
+        is_needed_as_proof = self._is_inherited and len(self.names) > 1
+        if is_forced or not (has_records(state_directory) or is_needed_as_proof):
             self._store_names()
+        elif not has_records(state_directory):
+            self.accept_reports({})
         elif known_names := stored_names or sorted(list_witnessed_peers(state_directory) - set(self.names)):
             raise InputError(
                 f"{state_directory}: the stored run's coordinators include {', '.join(known_names)}, but "
@@ -86,16 +97,22 @@ class ReplicaSetBinding:
 
     def get_report(self) -> ReplicaSetReport:
         """Return what the peers need to know in `accept_reports`."""
-        return ReplicaSetReport(self.names, has_records(self._directory), is_stored=self.wait_reason is None)
+        return ReplicaSetReport(
+            self.names, has_records(self._directory), self.wait_reason is None, self._is_inherited
+        )
 
     def accept_reports(self, reports: Mapping[str, ReplicaSetReport]) -> None:
         """Store `names` if the peers' `reports` prove them safe, and otherwise update `wait_reason`."""
         holders = {
             name: report
             for name, report in reports.items()
-            if report.has_records and report.names == self.names
+            if (report.has_records or report.is_inherited) and report.names == self.names
         }
-        if 1 + len(holders) >= SUFFICIENT_DIRECTORY_COUNT or any(item.is_stored for item in holders.values()):
+        is_confirmed = any(report.is_stored and report.has_records for report in holders.values())
+        is_empty = len(reports) == len(self.names) - 1 and not any(
+            report.has_records for report in (self.get_report(), *reports.values())
+        )
+        if 1 + len(holders) >= SUFFICIENT_DIRECTORY_COUNT or is_confirmed or is_empty:
             self._store_names()
             return
         missing_names = [name for name in self.names if name not in (self._own_name, *holders)]
