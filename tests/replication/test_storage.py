@@ -61,6 +61,23 @@ def test_mirror_survives_a_restart(tmp_path):
     assert list(mirror.read_prefix("a/")) == ["a/2"]
 
 
+@pytest.mark.parametrize("is_torn", [False, True])
+def test_write_ahead_log_counts_only_if_the_database_is_not_whole_without_it(tmp_path, is_torn):
+    write_mirror(tmp_path)
+    path, log_path = tmp_path / "mirror.sqlite", tmp_path / "mirror.sqlite-wal"
+    backup = path.read_bytes()
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
+    mirror.apply_changes(Watermark(3, 7), {"a/2": b"later"})
+    later, crashed_log = path.read_bytes(), log_path.read_bytes()
+    mirror.close()
+    # A crash in the checkpoint, or a backup that is copied over a crashed replica.
+    path.write_bytes(later[:8192] + backup[8192:] if is_torn else backup)
+    log_path.write_bytes(crashed_log)
+    mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)
+    expected = (7, b"later") if is_torn else (6, b"marker-value")
+    assert (mirror.state.watermark.revision, mirror.read_value("a/2")) == expected
+
+
 def test_promise_durably_refuses_earlier_generations(tmp_path):
     write_mirror(tmp_path)
     mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)

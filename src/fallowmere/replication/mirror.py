@@ -36,6 +36,9 @@ STAGED_FILE_NAME = "staged.bin"
 # and fail each unfinished run, whose views it cannot read.
 MIRROR_FORMAT_VERSION = 4
 
+# From this version on, no transaction is reported before it has reached the database file itself.
+_CHECKPOINTED_FORMAT_VERSION = 3
+
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -76,6 +79,7 @@ class Mirror:
         self.staged_write: StagedWrite | None = None
         self.on_change: Callable[[MirrorState], None] = lambda _: None
         self._entries_checksum = 0
+        self._discard_redundant_log()
         try:
             self._open_database()
         except _CorruptMirrorError as error:
@@ -205,10 +209,32 @@ class Mirror:
             checksum ^= _hash_entries([(key, value)])
         return checksum
 
+    def _discard_redundant_log(self) -> None:
+        """Delete the write-ahead log if the database is whole without it.
+
+        It then has no reported write, and may be the log of another database that a backup has replaced.
+        """
+        log_path = Path(f"{self._path}-wal")
+        if not (log_path.exists() and self._path.exists()):
+            return
+        self._connection = sqlite3.connect(f"{self._path.absolute().as_uri()}?immutable=1", uri=True)
+        with closing(self._connection), suppress(_CorruptMirrorError):
+            stored, _ = self._read_metadata("")
+            if stored is not None and stored.format_version >= _CHECKPOINTED_FORMAT_VERSION:
+                overwrite_file(self._path, b"")
+                log_path.unlink()
+
     def _open_database(self) -> None:
         self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
+        stored, self._entries_checksum = self._read_metadata(_SCHEMA)
+        if stored is not None:
+            summary = MirrorSummary(is_log_ahead=stored.is_log_ahead)
+            self.state = MirrorState(stored.promised_generation, stored.watermark, summary=summary)
+
+    def _read_metadata(self, setup_script: str) -> tuple[_Metadata | None, int]:
+        """Verify the database. Return its metadata, or None if it is new, and the checksum of its entries."""
         try:
-            self._connection.executescript(_SCHEMA)
+            self._connection.executescript(setup_script)
             (verdict,) = self._connection.execute("PRAGMA integrity_check(1)").fetchone()
             entries_checksum = self._hash_stored_entries()
             metadata = self._connection.execute(
@@ -221,15 +247,13 @@ class Mirror:
         if verdict != "ok":
             raise _CorruptMirrorError(verdict)
         if metadata is None and entries_checksum == 0:
-            return
+            return None, 0
         if metadata is None or metadata[1] != _compute_checksum(entries_checksum, metadata[0]).encode():
             raise _CorruptMirrorError("the checksum does not match")
         stored = msgspec.json.decode(metadata[0], type=_Metadata)
         if stored.format_version > MIRROR_FORMAT_VERSION:
             raise FallowmereError(f"{self._path} has format {stored.format_version}, of a newer release")
-        summary = MirrorSummary(is_log_ahead=stored.is_log_ahead)
-        self.state = MirrorState(stored.promised_generation, stored.watermark, summary=summary)
-        self._entries_checksum = entries_checksum
+        return stored, entries_checksum
 
 
 def _hash_entries(entries: Iterable[tuple[str, bytes]]) -> int:
