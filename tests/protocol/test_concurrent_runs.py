@@ -273,7 +273,7 @@ def test_run_whose_sums_always_fail_neither_ends_the_epoch_nor_suspends_every_ag
                 run_rounds(script, 1, runs)
 
     fail_sums(300, [RUN])
-    assert (script.resignations, len(script.suspensions)) == ([], 1)
+    assert (script.resignations, script.suspensions) == ([], [])
     assert "malformed" in script.get_status("broken").sum_failure
     # Once it would delay no other run, another replica gets its turn at the sums.
     script.pause_run()

@@ -68,8 +68,9 @@ def test_aggregator_is_suspended_only_if_it_is_later_than_the_others(slow_banks,
 def test_suspension_ends_if_the_banks_cannot_move():
     script = start_round("ab", "c")
     script.upload("abc")
-    script.advance()
-    script.machine.fail_sum("left", "connection refused", script.now)
+    for _ in range(2):
+        script.advance(0.2)
+        script.machine.fail_sum("left", "connection refused", script.now)
     script.advance(1)
     assert script.seal is None
     assert script.cores["left"].suspension == "connection refused"
@@ -81,7 +82,11 @@ def test_failed_sum_of_a_leaf_does_not_suspend_the_root():
     script = start_round("a", "bc", layout=DENSE_LAYOUT)
     script.upload("abc")
     script.advance()
-    for failed_name, expected_names in (("root", ["left", "right"]), ("left", ["right"])):
+    for failed_name, expected_names in (
+        ("root", ["left", "right"]),
+        ("left", ["left", "right"]),
+        ("left", ["right"]),
+    ):
         script.machine.fail_sum(failed_name, "no sum from left", script.now)
         script.advance()
         assert [request.aggregator for request in script.seal.requests] == expected_names

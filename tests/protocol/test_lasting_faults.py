@@ -128,20 +128,37 @@ def test_aggregator_whose_banks_never_deliver_is_suspended(right_banks):
 def test_invalid_pushed_sum_suspends_its_sender():
     script = start_round("a", "bc")
     script.upload("abc")
-    script.advance()
-    script.machine.sums.confirm_pushed_sums(["left", "right"])
-    script.machine.fail_sum("left", "malformed", script.now)
+    for _ in range(2):
+        script.advance(0.2)
+        script.machine.sums.confirm_pushed_sums(["left", "right"])
+        script.machine.fail_sum("left", "malformed", script.now)
     script.advance()
     assert (script.commit(), script.suspensions) == ("bc", [("left", False)])
 
 
-def test_aggregator_that_never_answers_a_sum_request_is_suspended():
+@pytest.mark.parametrize(
+    ("seconds", "expected"), [(5.5, ("abc", [])), (6.5, ("bc", [("left", False)]))], ids=["once", "twice"]
+)
+def test_aggregator_is_suspended_only_if_it_does_not_answer_a_second_sum_request(seconds, expected):
     script = start_round("a", "bc")
     script.upload("abc")
     script.advance()
-    script.machine.sums.confirm_answer("right")
-    script.advance(2.2)
-    assert (script.commit(), script.suspensions) == ("bc", [("left", False)])
+    deadline = script.now + seconds
+    while script.now < deadline:
+        script.machine.sums.confirm_answer("right")
+        script.advance(STEP_SECONDS)
+    assert (script.commit(), script.suspensions) == expected
+
+
+def test_one_lost_connection_suspends_no_aggregator():
+    script = start_round("a", "bc")
+    for _ in range(3):
+        script.advance()
+        script.upload("abc")
+        script.advance()
+        script.machine.fail_sum("left", "connection reset", script.now)
+        script.advance(0.2)
+        assert (script.commit(), script.suspensions) == ("abc", [])
 
 
 @pytest.mark.parametrize("outcome", ["refused", "silent", "slow"])

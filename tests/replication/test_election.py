@@ -109,15 +109,12 @@ def test_handover_waits_until_the_lost_time_exceeds_its_cost(savings, expected):
     assert is_handover_confirmed([Handover("b", "", seconds) for seconds in savings]) is expected
 
 
-@pytest.mark.parametrize(
-    ("size", "seconds", "expected"), [(500, 0.25, False), (500_000, 0.11, False), (500_000, 0.25, True)]
-)
-def test_one_probe_suffices_only_for_a_long_transfer_of_a_large_round(size, seconds, expected):
-    request, timings = ProbeRequest("id", 0, size), Timings(transfer=seconds)
+def test_one_probe_never_moves_the_leadership():
+    request, timings = ProbeRequest("id", 0, 500_000), Timings(transfer=0.4)
     peer = create_report("b", probe_result=ProbeResult(request, Timings(transfer=0.02)))
     own = create_report("a", health=Health(timings))
     handover = choose_successor(own, ProbeResult(request, timings), [peer])
-    assert is_handover_confirmed([handover]) is expected
+    assert (is_handover_confirmed([handover]), is_handover_confirmed([handover] * 2)) == (False, True)
 
 
 def test_later_epoch_identifies_the_leader():

@@ -87,7 +87,7 @@ async def test_request_that_is_open_during_its_senders_revocation_is_not_acknowl
         revoked_name, follower_name = replicas.keys() - {name}
         node = load_replica_node(tmp_path, revoked_name)
         async with create_session(node.credentials, Role.COORDINATOR) as session:
-            peer = connect_peer(node.run.get_server(follower_name).url, session, session)
+            peer = connect_peer(node.run.get_server(follower_name).url, session, session, session)
             request = asyncio.create_task(peer.wait_for_watermark(Watermark()))
             await is_open.wait()
             await leadership.write(dict.fromkeys(list_revocation_keys(node), b""))

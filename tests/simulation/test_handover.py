@@ -11,7 +11,7 @@ from fallowmere.concurrency import get_loop_time
 from fallowmere.hashing import compute_digest
 from fallowmere.replication.leadership import LeadershipLostError
 from tests.simulation.consensus import check_scenario
-from tests.simulation.replicas import run_replica_set
+from tests.simulation.replicas import _ModelPeer, run_replica_set
 from tests.simulation.virtual_loop import current_process, run_virtually
 from tests.support.records import create_record
 
@@ -140,6 +140,42 @@ def test_leader_stays_during_a_short_slowdown(fault, seconds):
 
     for seed in range(3):
         run_virtually(run_fault(), seed)
+
+
+def test_leader_stays_if_another_replica_is_more_central_only_for_a_moment():
+    async def run_fault():
+        async with start_run() as run:
+            await asyncio.sleep(20)
+            round_trips, pair = run.replicas.links.round_trips, frozenset((EAST, WEST))
+            round_trips[pair] = 0.001
+            await asyncio.sleep(0.3)
+            round_trips[pair] = ROUND_TRIPS[EAST, WEST]
+            await asyncio.sleep(20)
+            assert run.list_leaders() == [CENTRAL]
+
+    run_virtually(run_fault(), 0)
+
+
+def test_slow_handshakes_do_not_move_the_leadership(monkeypatch):
+    call_method, connected_peers = _ModelPeer._call_method, set()
+
+    async def connect_and_call(peer, method, *arguments):
+        """The leader's probes need a new connection, which a cancelled request closes."""
+        if method == "receive_probe" and peer._source == CENTRAL and peer not in connected_peers:
+            await asyncio.sleep(2.0)
+            connected_peers.add(peer)
+        return await call_method(peer, method, *arguments)
+
+    async def run_fault():
+        async with start_run() as run:
+            # The followers' disks make the commits slow, and so the leader suspects its link.
+            for name in NAMES:
+                run.replicas.machines[name].disk_seconds = 0.3
+            assert await run.measure_rounds(30) > 10
+            assert (run.list_leaders(), bool(connected_peers)) == ([CENTRAL], True)
+
+    monkeypatch.setattr(_ModelPeer, "_call_method", connect_and_call)
+    run_virtually(run_fault(), 0)
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])

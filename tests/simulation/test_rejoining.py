@@ -83,6 +83,84 @@ def test_two_processes_of_five_restart_together_while_two_replicas_are_down():
     check_scenario(inject_faults, replica_count=5)
 
 
+@pytest.mark.parametrize("restart_count", [1, 3])
+def test_two_of_three_resume_although_one_has_restarted_while_the_other_was_down(restart_count):
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        restarted, absent, third = rng.sample(list(replicas.machines), 3)
+        await replicas.kill_replica(absent)
+        for _ in range(restart_count):
+            await replicas.kill_replica(restarted)
+            replicas.start_replica(restarted)
+            await workload.wait_for_recovery([restarted, third], round_count=2)
+        await asyncio.gather(*map(replicas.kill_replica, (restarted, third)))
+        for name in (restarted, absent):
+            replicas.start_replica(name)
+        await workload.wait_for_recovery([restarted, absent], round_count=2)
+        replicas.start_replica(third)
+
+    check_scenario(inject_faults)
+
+
+def test_machine_that_a_replica_has_left_is_not_confirmed_by_its_earlier_processes():
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        moved, lagging, third = rng.sample(list(replicas.machines.values()), 3)
+        for has_moved in (False, False, True):
+            await replicas.kill_replica(moved.name)
+            former_files = moved.read_files(with_witness=True)
+            if has_moved:
+                moved.witness_path.unlink()
+            replicas.start_replica(moved.name)
+            await workload.wait_for_recovery(round_count=2)
+        await replicas.kill_replica(lagging.name)
+        await workload.wait_for_recovery([moved.name, third.name], round_count=3)
+        await asyncio.gather(*map(replicas.kill_replica, (moved.name, third.name)))
+        moved.restore_files(former_files)
+        workload.damaged_names.add(moved.name)
+        for machine in (moved, lagging):
+            replicas.start_replica(machine.name)
+        await asyncio.sleep(10.0)
+        assert "rolled-back disk" in get_status(moved).wait_reason
+        replicas.start_replica(third.name)
+
+    check_scenario(inject_faults)
+
+
+@pytest.mark.parametrize("disk_seconds", [4.0, 8.0])
+def test_one_slow_disk_does_not_block_a_new_generation_after_a_reboot_of_all(disk_seconds):
+    async def inject_faults(replicas, workload, rng):
+        await workload.wait_for_recovery(round_count=3)
+        *fast, slow = get_machines(replicas)
+        await replicas.kill_replica(slow.name, loses_power=True)
+        await workload.wait_for_recovery([machine.name for machine in fast])
+        for machine in fast:
+            await replicas.kill_replica(machine.name, loses_power=True)
+        replicas.start_replica(slow.name)
+        await wait_until(lambda: "waiting for" in (get_status(slow).wait_reason or ""))
+        slow.disk_seconds = disk_seconds / 0.75
+        for machine in fast:
+            replicas.start_replica(machine.name)
+        await workload.wait_for_recovery([machine.name for machine in fast], round_count=3)
+        assert len({member.cluster for member in replicas.etcd.members.values()}) == 2
+        slow.disk_seconds = fast[0].disk_seconds
+
+    check_scenario(inject_faults)
+
+
+def test_replicas_start_and_commit_with_a_round_trip_beyond_the_first_timeouts():
+    async def inject_faults(replicas, workload, _):
+        for pair in itertools.combinations(replicas.machines, 2):
+            replicas.links.round_trips[frozenset(pair)] = 7.0
+        async with asyncio.timeout(7.0 * 100):
+            while workload.last_round < 2:  # noqa: ASYNC110
+                await asyncio.sleep(1.0)
+        replicas.links.round_trips.clear()
+
+    check_scenario(inject_faults, 1)
+
+
 def test_machines_that_two_replicas_have_left_do_not_vouch_for_each_other():
     async def inject_faults(replicas, workload, rng):
         await workload.wait_for_recovery(round_count=3)

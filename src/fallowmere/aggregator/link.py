@@ -16,6 +16,7 @@ from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.messages import Directive, Report
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.runs.catalog import decode_catalog
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import CONNECTION_ERRORS
@@ -157,7 +158,9 @@ async def _follow_coordinator(
             finally:
                 # The timeout doubles each time it expires, until it suits the round trip.
                 setup_seconds = get_loop_time() - started_at
-                timeout_seconds = min(max(2 * setup_seconds, LINK_TIMEOUT_SECONDS), MAX_SETUP_TIMEOUT_SECONDS)
+                timeout_seconds = min(
+                    compute_timeout(LINK_TIMEOUT_SECONDS, setup_seconds), MAX_SETUP_TIMEOUT_SECONDS
+                )
             async with socket:
                 await exchange_reports(state, socket, receive_directive, timeout_seconds, on_report)
         except CONNECTION_ERRORS as error:

@@ -1,6 +1,7 @@
 """Tracks the sums of a run's latest seal: which are missing, when they time out, and who is suspended."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from fallowmere.protocol.actions import Resignation, Seal
@@ -8,12 +9,17 @@ from fallowmere.protocol.deadlines import RecentDurations
 from fallowmere.protocol.membership import Member
 from fallowmere.protocol.messages import SumRequest
 from fallowmere.protocol.scheduler import Scheduler
+from fallowmere.protocol.timeouts import EXPECTED_TIME_FACTOR, compute_timeout
 from fallowmere.protocol.tree import walk_requests
 
 # Sums may take this multiple of their typical time. The timeout doubles each time it expires in a round.
 SUM_TIMEOUT_FACTOR = 4
 MIN_SUM_TIMEOUT_SECONDS = 2.0
 INITIAL_TREE_TIMEOUT_SECONDS = 20.0
+# The handshakes of TCP and TLS, and the request.
+PULL_ROUND_TRIP_COUNT = 3
+# A suspension makes banks move and upload again, so one slow handshake or lost connection does not cause it.
+SUSPENSION_FAILURE_COUNT = 2
 # The last usable aggregator cannot be suspended, so a sum that fails at once would be retried without end.
 SUM_RETRY_SECONDS = 0.1
 # Another replica may reach the aggregators. It gets its turn once this many seals of a round have got no
@@ -44,6 +50,7 @@ class SumTracker:
         # These describe the seals of the open round.
         self._timeout_count = 0
         self._failure_times: list[float] = []
+        self._failure_counts = Counter[str]()
         # These describe the latest seal.
         self._sealed_at = 0.0
         self._members: list[Member] = []
@@ -76,6 +83,7 @@ class SumTracker:
     def reset_failures(self) -> None:
         """Note that the next seal is of another round."""
         self.failure, self._timeout_count, self._failure_times = None, 0, []
+        self._failure_counts.clear()
 
     def complete_seal(self, now: float) -> None:
         """Note that all sums have arrived."""
@@ -107,12 +115,13 @@ class SumTracker:
         return cause
 
     def _get_timeout(self, is_sum_pushed: bool) -> float:
-        expected_seconds = max(
-            SUM_TIMEOUT_FACTOR * self._pull_durations.median_seconds, 2 * self._latest_pull_seconds
-        )
-        if not expected_seconds and not is_sum_pushed:
-            expected_seconds = INITIAL_TREE_TIMEOUT_SECONDS
-        return math.ldexp(max(MIN_SUM_TIMEOUT_SECONDS, expected_seconds), self._timeout_count)
+        typical_seconds = SUM_TIMEOUT_FACTOR / EXPECTED_TIME_FACTOR * self._pull_durations.median_seconds
+        expected_seconds = max(typical_seconds, self._latest_pull_seconds)
+        is_unknown = not expected_seconds and not is_sum_pushed
+        min_seconds = INITIAL_TREE_TIMEOUT_SECONDS if is_unknown else MIN_SUM_TIMEOUT_SECONDS
+        round_trip_seconds = max(member.round_trip_seconds for member in self._members)
+        expected_seconds = max(expected_seconds, PULL_ROUND_TRIP_COUNT * round_trip_seconds)
+        return compute_timeout(min_seconds, expected_seconds, self._timeout_count)
 
     def _record_failure(self, cause: str, now: float) -> None:
         self.failure = cause
@@ -128,7 +137,9 @@ class SumTracker:
     def _suspend_sender(self, request: SumRequest, cause: str, now: float) -> None:
         # A sum with children may have failed in a descendant. Asking them directly next shows where.
         is_relay_only = bool(request.children)
-        if is_relay_only or not self._is_failing_alone(now):
+        self._failure_counts[request.aggregator] += not is_relay_only
+        is_repeated = self._failure_counts[request.aggregator] >= SUSPENSION_FAILURE_COUNT
+        if is_relay_only or (is_repeated and not self._is_failing_alone(now)):
             self._scheduler.suspend_aggregator(request.aggregator, cause, now, is_relay_only)
 
     def _is_failing_alone(self, now: float) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import time
 from collections.abc import AsyncIterator
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 
@@ -37,10 +38,13 @@ async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> As
         storage = await enter_context(
             open_storage(directory, COMMIT_RECORD_CODEC, node.run.retention, get_witness_path(directory))
         )
-        sessions = [await enter_context(create_session(node.credentials, Role.COORDINATOR)) for _ in range(2)]
+        sessions = [await enter_context(create_session(node.credentials, Role.COORDINATOR)) for _ in range(3)]
         etcd_session = await enter_context(create_etcd_session(node.etcd_credentials))
         launcher = await asyncio.to_thread(MemberLauncher, node, executable, etcd_session)
         await launcher.measure_lookup()
+        # In the default pool, waiting behind a merge or a name lookup would count as a slow processor.
+        probe_executor = ThreadPoolExecutor(2, "replica-probe")
+        stack.callback(probe_executor.shutdown, wait=False)
         others = (config for config in node.run.coordinators if config.name != node.name)
         yield Environment(
             name=node.name,
@@ -49,18 +53,18 @@ async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> As
             etcd=launcher,
             revocations=node.revocations,
             compact_chain=compact_chain,
-            run_cpu_probe=_run_cpu_probe,
+            run_cpu_probe=partial(_run_cpu_probe, probe_executor),
         )
 
 
-async def _run_cpu_probe(seconds: float) -> float:
+async def _run_cpu_probe(executor: Executor, seconds: float) -> float:
     def compute_hashes() -> float:
         start_seconds = time.thread_time()
         hashlib.pbkdf2_hmac("sha256", b"", b"", int(seconds * _HASH_ITERATIONS_PER_SECOND))
         return time.thread_time() - start_seconds
 
     start_time, start_process_seconds = time.monotonic(), time.process_time()
-    work_seconds = await asyncio.to_thread(compute_hashes)
+    work_seconds = await asyncio.get_running_loop().run_in_executor(executor, compute_hashes)
     # Time that goes to this process's other threads, such as a merge, would be lost at any leader.
     process_seconds = max(time.process_time() - start_process_seconds, seconds)
     return work_seconds * max((time.monotonic() - start_time) / process_seconds, 1.0)

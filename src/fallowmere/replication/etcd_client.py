@@ -3,6 +3,7 @@
 The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fields with default values.
 """
 
+from collections import Counter
 from collections.abc import AsyncGenerator, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import groupby
@@ -12,14 +13,20 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
+from fallowmere.concurrency import get_loop_time
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.replication.errors import EtcdError, ResponseTooLargeError, WatchGapError
 from fallowmere.replication.ports import EtcdMember, MemberStatus
 from fallowmere.replication.writes import Changes
 from fallowmere.transport.client import CONNECTION_ERRORS
 from fallowmere.transport.identity import Credentials
+from fallowmere.transport.resolver import FallbackResolver
 from fallowmere.transport.tls import create_etcd_context
 
 REQUEST_TIMEOUT_SECONDS = 2.0
+MAX_REQUEST_TIMEOUT_SECONDS = 30.0
+# The slowest answer, usually one with a handshake, counts for this much less after each later answer.
+SLOW_ANSWER_DECAY = 0.98
 READ_TIMEOUT_SECONDS = 30.0
 PAGE_KEY_COUNT = 1000
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
@@ -92,7 +99,8 @@ class _Status(Struct, frozen=True):
 def create_etcd_session(credentials: Credentials) -> aiohttp.ClientSession:
     """Return a mutual-TLS session for the members of one run."""
     context = create_etcd_context(credentials)
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context), auto_decompress=False)
+    connector = aiohttp.TCPConnector(ssl=context, resolver=FallbackResolver())
+    return aiohttp.ClientSession(connector=connector, auto_decompress=False)
 
 
 class EtcdClient:
@@ -114,10 +122,13 @@ class EtcdClient:
         self._peer_urls = peer_urls
         self._session = session
         self._url = url
+        self._slow_answer_seconds = 0.0
+        # By method, because one that needs the Raft majority can time out while the others succeed.
+        self._timeout_counts = Counter[str]()
 
     async def get_status(self) -> MemberStatus:
         """Return the member's local view of the leadership."""
-        status = await self._call_method("maintenance/status", {}, _Status)
+        status = await self._send_request("maintenance/status", {}, _Status, REQUEST_TIMEOUT_SECONDS)
         return MemberStatus(status.header.member_id, status.leader)
 
     async def write_changes(self, changes: Changes, timeout_seconds: float) -> None:
@@ -135,7 +146,7 @@ class EtcdClient:
             "success": _encode_changes(changes),
             "failure": [{"request_range": {"key": token_key.encode()}}],
         }
-        transaction = await self._call_method("kv/txn", body, _Transaction, timeout_seconds)
+        transaction = await self._send_request("kv/txn", body, _Transaction, timeout_seconds)
         if transaction.succeeded:
             return transaction.header.revision
         current = transaction.responses[0].response_range
@@ -222,7 +233,30 @@ class EtcdClient:
         method: str,
         body: Mapping[str, object],
         response_type: type[_Response],
-        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        min_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> _Response:
+        """Send a request whose failure costs the caller its member, and so adapt its timeout."""
+        start_time = get_loop_time()
+        timeout_seconds = compute_timeout(
+            max(min_seconds, self._get_min_timeout()),
+            self._slow_answer_seconds,
+            self._timeout_counts[method],
+            MAX_REQUEST_TIMEOUT_SECONDS,
+        )
+        try:
+            response = await self._send_request(method, body, response_type, timeout_seconds)
+        except EtcdError as error:
+            is_timeout = isinstance(error.__cause__, TimeoutError)
+            self._timeout_counts[method] = self._timeout_counts[method] + 1 if is_timeout else 0
+            raise
+        self._slow_answer_seconds = max(
+            get_loop_time() - start_time, SLOW_ANSWER_DECAY * self._slow_answer_seconds
+        )
+        self._timeout_counts[method] = 0
+        return response
+
+    async def _send_request(
+        self, method: str, body: Mapping[str, object], response_type: type[_Response], timeout_seconds: float
     ) -> _Response:
         with self._translate_errors(method):
             async with self._session.post(

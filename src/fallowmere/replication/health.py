@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.replication.errors import PeerError
 from fallowmere.replication.peers import Peers
-from fallowmere.replication.ports import Environment
+from fallowmere.replication.ports import Chunks, Environment
 from fallowmere.replication.reports import Health, ProbeRequest, ProbeResult, Timings
 from fallowmere.replication.writes import split_chunks
 
@@ -36,8 +36,12 @@ MIN_LINK_PROBE_SECONDS = 0.005
 MAX_DISK_PROBE_BYTES = 4 << 20
 LEADER_TRIAL_TIMEOUT_SECONDS = 0.25
 FOLLOWER_TRIAL_TIMEOUT_SECONDS = 1.0
-# The round trips that a new TCP connection needs for the handshakes and for slow start.
+CONNECTION_TIMEOUT_SECONDS = 10.0
+# The round trips that a new TCP connection needs for slow start.
 _CONNECTION_ROUND_TRIP_COUNT = 8
+
+# It calls its argument when the work that is to be timed begins.
+_Trial = Callable[[Callable[[], None]], Awaitable[None]]
 
 
 @dataclass(eq=False)
@@ -131,11 +135,14 @@ class HealthMonitor:
             min(request.size, MAX_DISK_PROBE_BYTES),
             min(request.size, MAX_LINK_PROBE_BYTES),
         )
+
+        async def write_probe(start_clock: Callable[[], None]) -> None:
+            start_clock()
+            await environment.storage.write_probe(disk_size)
+
         async with open_task_group() as tasks:
             link = tasks.create_task(self._probe_links(link_size, timeout_seconds))
-            disk = tasks.create_task(
-                _time_trials(lambda: environment.storage.write_probe(disk_size), timeout_seconds)
-            )
+            disk = tasks.create_task(_time_trials(write_probe, timeout_seconds))
             cpu_seconds = await self._probe_cpu(timeout_seconds)
         timings = Timings(
             cpu=cpu_seconds,
@@ -156,9 +163,15 @@ class HealthMonitor:
     async def _probe_links(self, size: int, timeout_seconds: float) -> float:
         """Return the time, beyond a round trip, in which `size` bytes reach the fastest majority."""
 
-        async def send_probe(name: str, byte_count: int) -> None:
+        async def send_probe(name: str, byte_count: int, start_clock: Callable[[], None]) -> None:
+            async def iterate_chunks() -> Chunks:
+                # The connection is open now. A slow handshake says nothing about the link's rate.
+                start_clock()
+                async for chunk in split_chunks(bytes(byte_count)):
+                    yield chunk
+
             async with self._peers.open_transfer(name) as peer:
-                await peer.receive_probe(split_chunks(bytes(byte_count)))
+                await peer.receive_probe(iterate_chunks())
 
         async def probe_link(name: str) -> float:
             round_trip = self._peers.get_current_round_trip(name)
@@ -166,7 +179,8 @@ class HealthMonitor:
             limit_seconds = timeout_seconds + _CONNECTION_ROUND_TRIP_COUNT * round_trip
             with suppress(PeerError):
                 return max(
-                    await _time_trials(lambda: send_probe(name, next(sizes)), limit_seconds) - round_trip,
+                    await _time_trials(lambda start: send_probe(name, next(sizes), start), limit_seconds)
+                    - round_trip,
                     MIN_LINK_PROBE_SECONDS,
                 )
             return FOLLOWER_TRIAL_TIMEOUT_SECONDS
@@ -186,13 +200,20 @@ class HealthMonitor:
                 task.cancel()
 
 
-async def _time_trials(run_trial: Callable[[], Awaitable[None]], timeout_seconds: float) -> float:
+async def _time_trials(run_trial: _Trial, timeout_seconds: float) -> float:
     """Return the duration of the fastest trial. The first one that times out is the last."""
-    best_seconds = timeout_seconds
+    best_seconds, start_time = timeout_seconds, 0.0
+
+    def start_clock() -> None:
+        nonlocal start_time
+        start_time = get_loop_time()
+        # A body is sent by a task of its own, which may outlast the trial.
+        with suppress(RuntimeError):
+            deadline.reschedule(start_time + timeout_seconds)
+
     with suppress(TimeoutError):
         for _ in range(PROBE_TRIAL_COUNT):
-            start_time = get_loop_time()
-            async with asyncio.timeout(timeout_seconds):
-                await run_trial()
+            async with asyncio.timeout(CONNECTION_TIMEOUT_SECONDS) as deadline:
+                await run_trial(start_clock)
             best_seconds = min(best_seconds, get_loop_time() - start_time)
     return best_seconds

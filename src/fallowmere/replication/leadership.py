@@ -18,6 +18,7 @@ from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
 from fallowmere.hashing import Buffer
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, StorageError
 from fallowmere.replication.health import HealthMonitor
 from fallowmere.replication.peers import Peers
@@ -39,8 +40,13 @@ from fallowmere.replication.writes import (
 # A proposal that etcd forwarded to a dead Raft leader is never answered, so the first attempts are short.
 SWAP_TIMEOUTS_SECONDS = (0.3, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0, 2.0, 4.0)
 SWAP_RETRY_SECONDS = 0.03
+# Each retry queues another copy of a write in Raft. The bytes beyond this size therefore get the time that
+# they need at this rate, which doubles with each retry.
+SMALL_WRITE_BYTES, SWAP_BYTES_PER_SECOND = 128 << 10, 2e6
 # Behind a one-way link, a member hears the Raft leader although none of its proposals arrives.
 MAX_SWAP_SECONDS, MAX_SWAP_ROUND_TRIP_COUNT = 10.0, 20
+# A large write also gets the time of this many doublings.
+MAX_SWAP_DOUBLING_COUNT = 5
 SWAP_TIMEOUT_REASON = "etcd does not accept this replica's writes"
 HANDOVER_TIMEOUT_SECONDS = 1.0
 # etcd must be able to return any one write in a response of 4 MiB.
@@ -255,8 +261,7 @@ class Leadership:
         self, changes: Changes, blobs: dict[str, memoryview], round_number: int | None
     ) -> tuple[int, PendingWrite]:
         """Send a write to the replicas and to etcd. Return it and its revision once etcd has accepted it."""
-        size = sum(len(key) + len(value or b"") + _OPERATION_OVERHEAD_BYTES for key, value in changes.items())
-        if size > MAX_WRITE_BYTES:
+        if (size := _get_write_size(changes)) > MAX_WRITE_BYTES:
             raise FallowmereError(f"a write to etcd has {size} bytes, at most {MAX_WRITE_BYTES} are allowed")
         changes = {**changes, TOKEN_KEY: _create_token()}
         async with self._swap_lock:
@@ -276,7 +281,11 @@ class Leadership:
 
     async def _swap_token(self, key: str, expected: bytes, changes: Changes) -> None:
         failed_seconds = 0.0
-        for timeout in itertools.chain(SWAP_TIMEOUTS_SECONDS, itertools.repeat(SWAP_TIMEOUTS_SECONDS[-1])):
+        transfer_seconds = max(_get_write_size(changes) - SMALL_WRITE_BYTES, 0) / SWAP_BYTES_PER_SECOND
+        max_seconds = MAX_SWAP_SECONDS + compute_timeout(0.0, transfer_seconds, MAX_SWAP_DOUBLING_COUNT)
+        timeouts = itertools.chain(SWAP_TIMEOUTS_SECONDS, itertools.repeat(SWAP_TIMEOUTS_SECONDS[-1]))
+        for failure_count, min_seconds in enumerate(timeouts):
+            timeout = min_seconds + compute_timeout(0.0, transfer_seconds, failure_count)
             start_time = get_loop_time()
             try:
                 revision = await self._client.compare_and_swap(key, expected, changes, TOKEN_KEY, timeout)
@@ -286,7 +295,7 @@ class Leadership:
                 # The bound keeps a pause of this process from counting in full.
                 failed_seconds += min(get_loop_time() - start_time, timeout)
                 round_trip = self._peers.get_majority_round_trip()
-                if failed_seconds < MAX_SWAP_SECONDS + MAX_SWAP_ROUND_TRIP_COUNT * round_trip:
+                if failed_seconds < max_seconds + MAX_SWAP_ROUND_TRIP_COUNT * round_trip:
                     continue
                 self.resign(SWAP_TIMEOUT_REASON)
                 break
@@ -312,6 +321,10 @@ class Leadership:
 
 def _create_token() -> bytes:
     return secrets.token_hex(16).encode()
+
+
+def _get_write_size(changes: Changes) -> int:
+    return sum(len(key) + len(value or b"") + _OPERATION_OVERHEAD_BYTES for key, value in changes.items())
 
 
 def _prefix_keys(puts: Mapping[str, bytes], deletes: Sequence[str]) -> Changes:

@@ -37,7 +37,8 @@ CRL_FILE_NAME = "etcd.crl"
 PORT_WAIT_SECONDS = 5.0
 # A needless Raft election is cheap: it does not change the leading replica (journal/leadership.md).
 MIN_ELECTION_TIMEOUT_SECONDS, MAX_ELECTION_TIMEOUT_SECONDS = 0.5, 30.0
-ELECTION_ROUND_TRIP_COUNT = 1.5
+# With fewer, two members usually begin an election within one round trip, and split the vote.
+ELECTION_ROUND_TRIP_COUNT = 3
 # The handshakes of TCP and TLS, the request, its forwarding to the Raft leader, and its replication.
 REQUEST_ROUND_TRIP_COUNT = 5
 # etcd looks up a peer for each connection, and gives that one second and an election timeout.
@@ -104,9 +105,13 @@ class MemberLauncher:
         family, _, _, _, address = socket.getaddrinfo(node.bind_host, None, type=socket.SOCK_STREAM)[0]
         self._family = family
         self._bind_address = str(address[0])
+        self._clients = {name: self._create_client(name) for name in self._configs}
 
     def get_client(self, name: str) -> EtcdClient:
         """Return the client for the member of the replica `name`."""
+        return self._clients[name]
+
+    def _create_client(self, name: str) -> EtcdClient:
         url = self._get_local_url() if name == self._node.name else get_client_url(self._configs[name])
         peer_urls = {config.name: get_peer_url(config) for config in self._configs.values()}
 
@@ -209,11 +214,8 @@ class MemberLauncher:
             "cert-file": credentials.certificate_path,
             "key-file": credentials.key_path,
         }
-        election_seconds = max(
-            MIN_ELECTION_TIMEOUT_SECONDS,
-            ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds,
-            min(self._lookup_seconds, MAX_ELECTION_TIMEOUT_SECONDS),
-        )
+        slow_seconds = max(ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds, self._lookup_seconds)
+        election_seconds = min(max(MIN_ELECTION_TIMEOUT_SECONDS, slow_seconds), MAX_ELECTION_TIMEOUT_SECONDS)
         return {
             "election-timeout": round(1000 * election_seconds),
             "name": self._config.name,

@@ -31,14 +31,19 @@ _Answer = Callable[[PeerService, web.Request], Awaitable[object]]
 
 class _RemotePeer:
     def __init__(
-        self, url: str, session: aiohttp.ClientSession, write_session: aiohttp.ClientSession
+        self,
+        url: str,
+        session: aiohttp.ClientSession,
+        write_session: aiohttp.ClientSession,
+        report_session: aiohttp.ClientSession,
     ) -> None:
         self._url = url
         self._session = session
         self._write_session = write_session
+        self._report_session = report_session
 
     async def get_report(self) -> ReplicaReport:
-        return await self._call_method(self._session, "GET", "report", ReplicaReport)
+        return await self._call_method(self._report_session, "GET", "report", ReplicaReport)
 
     async def promise_generation(self, generation: int) -> None:
         await self._call_method(self._session, "POST", f"promises/{generation}", object)
@@ -96,13 +101,19 @@ class _RemotePeer:
             raise error_type(f"request {url} failed: {type(error).__name__} {error}") from error
 
 
-def connect_peer(url: str, session: aiohttp.ClientSession, write_session: aiohttp.ClientSession) -> PeerApi:
+def connect_peer(
+    url: str,
+    session: aiohttp.ClientSession,
+    write_session: aiohttp.ClientSession,
+    report_session: aiohttp.ClientSession,
+) -> PeerApi:
     """Return the replica at `url`.
 
     Writes have their own `write_session`, so that each reuses the connection whose congestion window the
-    previous one has opened.
+    previous one has opened. Polls have `report_session`: if a long request took their connection, the next
+    handshake would count as the replica's silence.
     """
-    return _RemotePeer(url, session, write_session)
+    return _RemotePeer(url, session, write_session, report_session)
 
 
 def add_peer_routes(app: web.Application, replica: Replica) -> None:

@@ -13,12 +13,14 @@ from msgspec.structs import replace
 
 from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.events import log_event
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.replication.errors import PeerError, PeerTimeoutError
 from fallowmere.replication.ports import Environment, PeerApi
 from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, get_majority
 
 # A replica that is silent for this long, plus twice the second slowest recent answer of any replica, counts
-# as failed. The slowest may span an earlier fault. A refused connection counts at once.
+# as failed. The slowest may span an earlier fault. A refused connection counts at once. A replica whose
+# latest answer was slower still gets twice that time.
 MIN_FAILURE_TIMEOUT_SECONDS = 1.5
 MAX_FAILURE_TIMEOUT_SECONDS = 5.0
 # A silent leader stops every round, and a needless election costs about one. So it has this timeout, plus
@@ -27,6 +29,7 @@ MIN_LEADER_TIMEOUT_SECONDS = 0.6
 # If such a leader then answers, it was only busy, and its successor may be too. For this long, leaders have
 # the ordinary timeout.
 BUSY_LEADER_SECONDS = 600.0
+MAX_REQUEST_TIMEOUT_SECONDS = 30.0
 STABLE_POLL_SECONDS = 0.15
 UNSTABLE_POLL_SECONDS = 0.04
 RETRY_SECONDS = 0.1
@@ -62,6 +65,7 @@ class Peers:
         self._silent_seconds = dict.fromkeys(self.names, 0.0)
         self._round_trips = {name: deque[float](maxlen=ROUND_TRIP_SAMPLE_COUNT) for name in self.names}
         self._failure_timeout_seconds = MIN_FAILURE_TIMEOUT_SECONDS
+        self._timeout_counts = dict.fromkeys(self.names, 0)
         self._overdue_names: set[str] = set()
         self._busy_until = -math.inf
 
@@ -87,7 +91,11 @@ class Peers:
 
     def get_majority_round_trip(self) -> float:
         """Return the current round-trip time to the nearest majority, or 0 if it is unknown."""
-        seconds = sorted(map(self.get_current_round_trip, self.get_round_trips()))
+        names = list(self.get_round_trips())
+        # A near replica that has yet to join does not shorten a write.
+        if len(serving_names := list(filter(self.is_serving, names))) >= self.required_count:
+            names = serving_names
+        seconds = sorted(map(self.get_current_round_trip, names))
         return max(seconds[: self.required_count], default=0.0)
 
     def get_current_round_trip(self, name: str) -> float:
@@ -101,12 +109,14 @@ class Peers:
             try:
                 report = await self._fetch_report(name)
             except PeerTimeoutError:
+                self._timeout_counts[name] += 1
                 self._overdue_names.discard(name)
                 continue
             except PeerError as error:
                 self._overdue_names.discard(name)
                 self._mark_unreachable(name, str(error))
             else:
+                self._timeout_counts[name] = 0
                 self._round_trips[name].append(get_loop_time() - start_time)
                 self._receive_report(report)
                 if name in self._overdue_names:
@@ -131,7 +141,10 @@ class Peers:
                 is_overdue = report.is_leading and self._silent_seconds[name] > leader_seconds
                 if is_overdue:
                     self._overdue_names.add(name)
-                if is_overdue or self._silent_seconds[name] > self._failure_timeout_seconds:
+                timeout_seconds = compute_timeout(
+                    self._failure_timeout_seconds, self._get_latest_answer_seconds(name)
+                )
+                if is_overdue or self._silent_seconds[name] > timeout_seconds:
                     self._mark_unreachable(name, f"no answer for {self._silent_seconds[name]:.1f} s")
 
     async def fetch_reports(self, names: Iterable[str]) -> list[ReplicaReport]:
@@ -147,12 +160,16 @@ class Peers:
     async def call_peer(self, name: str, request: Callable[[PeerApi], Awaitable[_Result]]) -> _Result:
         """Make a short request to `name`. Raise `PeerError` if it fails or times out."""
         # The request may need a new connection, to a peer whose round trip is long or still unknown.
-        connection_seconds = _CONNECTION_ROUND_TRIP_COUNT * (self.get_current_round_trip(name) or math.inf)
-        timeout_seconds = min(
-            max(self._failure_timeout_seconds, connection_seconds), MAX_FAILURE_TIMEOUT_SECONDS
+        round_trip = self.get_current_round_trip(name)
+        connection_seconds = _CONNECTION_ROUND_TRIP_COUNT * round_trip or MAX_FAILURE_TIMEOUT_SECONDS
+        timeout_seconds = compute_timeout(
+            max(self._failure_timeout_seconds, connection_seconds) + MIN_FAILURE_TIMEOUT_SECONDS,
+            self._get_latest_answer_seconds(name),
+            self._timeout_counts[name],
+            MAX_REQUEST_TIMEOUT_SECONDS,
         )
         try:
-            async with asyncio.timeout(timeout_seconds + MIN_FAILURE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 return await request(self._apis[name])
         except TimeoutError:
             raise PeerTimeoutError(f"a request to {name} timed out") from None
@@ -174,6 +191,10 @@ class Peers:
                     watchdog.cancel()
         except TimeoutError:
             raise PeerTimeoutError(f"{name} became unreachable during a transfer") from None
+
+    def _get_latest_answer_seconds(self, name: str) -> float:
+        samples = self._round_trips[name]
+        return min(samples[-1], MAX_REQUEST_TIMEOUT_SECONDS) if samples else 0.0
 
     def _can_transfer(self, name: str) -> bool:
         return name in self.reports and not self.reports[name].is_disk_stalled
@@ -210,8 +231,7 @@ def observe_peer(lineage: Lineage, report: ReplicaReport) -> Lineage:
     incarnation, previous = report.lineage.incarnation, lineage.peers.get(report.name)
     predecessors = report.lineage.predecessors
     # The last predecessor had caught up, even if it stopped before this replica could see that.
-    is_continued = previous is not None and previous.incarnation in (
-        (incarnation, *predecessors) if previous.is_current else predecessors[-1:]
-    )
+    recent = (incarnation, *predecessors) if previous and previous.is_current else predecessors[-1:]
+    is_continued = previous is not None and previous.incarnation in (*recent, *report.lineage.ancestors)
     observed = PeerIncarnation(incarnation, report.is_trusted or is_continued)
     return replace(lineage, peers={**lineage.peers, report.name: observed})

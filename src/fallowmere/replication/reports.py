@@ -89,11 +89,13 @@ class Lineage(Struct, frozen=True):
         predecessors: The processes just before it, if the witness shows that its disk has all their writes.
             They are ordered from the newest, and the last one had caught up.
         peers: What it has last seen of each other replica.
+        ancestors: The processes before `predecessors` that the witness also links to it, from the newest.
     """
 
     incarnation: str = ""
     predecessors: tuple[str, ...] = ()
     peers: dict[str, PeerIncarnation] = {}
+    ancestors: tuple[str, ...] = ()
 
 
 class Timings(NamedTuple):

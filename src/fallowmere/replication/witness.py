@@ -21,6 +21,7 @@ from fallowmere.replication.reports import Lineage, MirrorSummary
 
 WITNESS_DIRECTORY = Path("/dev/shm")
 MAX_PREDECESSOR_COUNT = 16
+MAX_ANCESTOR_COUNT = 64
 # One page, allocated when the file is opened, so that no later write can fail for lack of space.
 _FILE_SIZE = 4096
 
@@ -66,7 +67,11 @@ class Witness:
                 lineage = previous.lineage
                 earlier = () if previous.has_caught_up else lineage.predecessors[-MAX_PREDECESSOR_COUNT:]
                 predecessors = (lineage.incarnation, *earlier)
-                self.lineage = Lineage(self.lineage.incarnation, predecessors, lineage.peers)
+                # A peer that has been down since may have last seen any of them.
+                ancestors = (*lineage.predecessors * previous.has_caught_up, *lineage.ancestors)
+                self.lineage = Lineage(
+                    self.lineage.incarnation, predecessors, lineage.peers, ancestors[:MAX_ANCESTOR_COUNT]
+                )
                 self._write_file()
 
     def close(self) -> None:

@@ -18,6 +18,7 @@ from fallowmere.errors import InputError
 from fallowmere.protocol.refusals import PROTOCOL_VERSION, RefusalError
 from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.metering import SendMeteredSocket
+from fallowmere.transport.resolver import FallbackResolver
 from fallowmere.transport.tls import create_client_context
 from fallowmere.transport.wire import (
     IDLE_TIMEOUT_SECONDS,
@@ -92,6 +93,7 @@ def create_session(
     connector = _Connector(
         ssl=context or create_client_context(credentials, server_role),
         socket_factory=create_socket,
+        resolver=FallbackResolver(),
         # The client must close first: a request on a connection that the server just closed would fail.
         keepalive_timeout=0.9 * IDLE_TIMEOUT_SECONDS,
         limit=0,

@@ -27,7 +27,7 @@ CONSTANT_NAMES = {
     "fallowmere.protocol.scheduler": ("TAKEOVER_WAIT_SECONDS",),
     "fallowmere.protocol.sum_tracker": ("MIN_SUM_TIMEOUT_SECONDS",),
     "fallowmere.replication.election.campaign": ("UNREACHED_LEADER_SECONDS",),
-    "fallowmere.replication.election.ranking": ("HANDOVER_COST_SECONDS", "CONCLUSIVE_TRANSFER_SECONDS"),
+    "fallowmere.replication.election.ranking": ("HANDOVER_COST_SECONDS",),
     "fallowmere.replication.peers": (
         "MAX_FAILURE_TIMEOUT_SECONDS",
         "MIN_FAILURE_TIMEOUT_SECONDS",

@@ -12,7 +12,7 @@ import msgspec
 from fallowmere.cluster.faults.injector import FAULTS_FILE_NAME, FaultInjector
 from fallowmere.cluster.faults.network import TRAFFIC_FILE_NAME, ProxyNetwork, serve_connections
 from fallowmere.cluster.faults.reports import REPEAT_ANSWER, PhaseReport
-from fallowmere.cluster.faults.schedule import FaultSchedule
+from fallowmere.cluster.faults.schedule import FaultSchedule, Partition, Slow
 from fallowmere.cluster.faults.targets import TargetResolver
 from fallowmere.cluster.history import CommitHistory
 from fallowmere.cluster.run_directory import RunDirectory
@@ -46,7 +46,8 @@ async def open_harness(
             stack.enter_context((directory.faults_directory / name).open("ab", buffering=0))
             for name in (TRAFFIC_FILE_NAME, FAULTS_FILE_NAME)
         )
-        network = ProxyNetwork(run, nodes, traffic_file)
+        has_link_faults = any(isinstance(fault, Partition | Slow) for fault in schedule.faults)
+        network = ProxyNetwork(run, nodes, traffic_file, has_link_faults)
         await stack.enter_async_context(network.serve_proxies())
         tasks = await stack.enter_async_context(open_task_group())
         injector = FaultInjector(

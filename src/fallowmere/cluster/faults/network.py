@@ -41,9 +41,20 @@ class TrafficRecord(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ProxyNetwork:
-    """Relays the connections of `run` under the rules of `links`."""
+    """Relays the connections of `run` under the rules of `links`.
 
-    def __init__(self, run: RunConfig, nodes: Mapping[str, NodeSupervisor], traffic_file: BinaryIO) -> None:
+    Finding the server that opened a connection reads the machine's whole socket table, which on a busy
+    machine delays each handshake by seconds. It is done only if `has_link_faults`.
+    """
+
+    def __init__(
+        self,
+        run: RunConfig,
+        nodes: Mapping[str, NodeSupervisor],
+        traffic_file: BinaryIO,
+        has_link_faults: bool,
+    ) -> None:
+        self._has_link_faults = has_link_faults
         self.links = LinkTable()
         self._run = run
         self._nodes = nodes
@@ -77,16 +88,19 @@ class ProxyNetwork:
         if self._nodes[self._names_by_port[port]].child is None:
             # etcd redials a dead peer 40 times a second, and finding the source takes milliseconds.
             return
+        owner = await self._find_owner(port, writer) if self._has_link_faults else None
+        source = EXTERNAL_SOURCE if owner is None else owner
+        await self._relay_connection(
+            source, port, (reader, writer), await self._connect_backend(source, port)
+        )
+
+    async def _find_owner(self, port: int, writer: asyncio.StreamWriter) -> str | None:
         accepted_at = time.monotonic()
         addresses = writer.get_extra_info("peername"), (ADVERTISED_HOST, port)
         async with self._owners_lock:
             children = (self._nodes[server.name].child for server in self._run.servers)
             names_by_pid = {child.pid: child.name for child in children if child}
-            owner = await asyncio.to_thread(self._owners.find_owner, *addresses, names_by_pid, accepted_at)
-        source = EXTERNAL_SOURCE if owner is None else owner
-        await self._relay_connection(
-            source, port, (reader, writer), await self._connect_backend(source, port)
-        )
+            return await asyncio.to_thread(self._owners.find_owner, *addresses, names_by_pid, accepted_at)
 
     async def _relay_bank(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if request := _CONNECT_PATTERN.match(await reader.readuntil(b"\r\n\r\n")):

@@ -11,6 +11,7 @@ from fallowmere.replication.election.ranking import (
     Handover,
     can_lead,
     choose_successor,
+    count_more_central,
     find_closer_replica,
     get_aggregator_distance,
     get_claim_rank,
@@ -35,6 +36,8 @@ PROBE_INTERVAL_SECONDS = 15.0
 # leadership that the replica loses, so that an intermittent fault cannot make the leadership alternate.
 MIN_STABLE_SECONDS = 10.0
 MAX_STABLE_SECONDS = 640.0
+# Another replica must be more central for this long, in which all samples of the round trips are replaced.
+MIN_REMOTE_SECONDS = 9.0
 # An aggregator asks each follower for a link every 1.5 s plus a round trip.
 AGGREGATOR_TIMEOUT_SECONDS = 2.5
 # A leader hands over once the aggregators have reached only other replicas for this long. One that is just
@@ -165,7 +168,7 @@ class Campaign:
             await leadership.resign_between_writes(f"handing over to {self.successor}: {reason}")
 
     async def _wait_for_successor(self) -> tuple[str, str]:
-        accepted, next_probe_time, unreached_seconds = Timings(), 0.0, 0.0
+        accepted, next_probe_time, unreached_seconds, remote_seconds = Timings(), 0.0, 0.0, 0.0
         while True:
             await asyncio.sleep(TICK_SECONDS)
             own, peers = self._get_reports()
@@ -173,12 +176,17 @@ class Campaign:
             unreached_seconds = unreached_seconds + TICK_SECONDS if closer_name else 0.0
             if closer_name and unreached_seconds > UNREACHED_LEADER_SECONDS:
                 return closer_name, "no aggregator reaches this replica"
+            is_remote = count_more_central(own, select_serving(own, peers)) > 0
+            remote_seconds = remote_seconds + TICK_SECONDS if is_remote else 0.0
+            has_central_peer = remote_seconds > MIN_REMOTE_SECONDS and list_central_candidates(own, peers)
             has_expired = get_loop_time() >= next_probe_time
             if has_expired:
                 accepted = Timings()
-            if is_probe_due(own, peers, accepted) or (has_expired and list_central_candidates(own, peers)):
+            if is_probe_due(own, peers, accepted) or (has_expired and has_central_peer):
                 handovers: list[Handover] = []
                 while handover := await self._compare_replicas(self._get_report().head_round):
+                    if handover.saved_seconds is None and not has_central_peer:
+                        break
                     handovers.append(handover)
                     if is_handover_confirmed(handovers):
                         return handover.successor, handover.reason

@@ -30,16 +30,13 @@ MAX_CANDIDATE_LAG_ROUNDS = 8
 HANDOVER_COST_SECONDS = 0.3
 # One pause of the leader's process inflates one probe by any amount.
 MIN_PROBE_COUNT = 2
-# One probe suffices if a round of this size takes this much longer to transfer: a second one would occupy the
-# slow link for longer than a handover takes. A smaller round's transfer measures scheduling, not bandwidth.
-CONCLUSIVE_TRANSFER_BYTES, CONCLUSIVE_TRANSFER_SECONDS = 128 << 10, 0.1
 
 
 class Handover(NamedTuple):
     """The result of a probe that has found a better leader.
 
     Attributes:
-        saved_seconds: How much faster `successor` was, or None if no further probe has to confirm the result.
+        saved_seconds: How much faster `successor` was, or None if many round trips show that it is nearer.
     """
 
     successor: str
@@ -137,8 +134,10 @@ def list_central_candidates(
 ) -> list[ReplicaReport]:
     """Return the stable replicas that are more central than the leader `own`, by over `queueing_seconds`."""
     serving = select_serving(own, peers)
+    # While all round trips are far above their shortest, an earlier difference between those saves nothing.
+    margin_seconds = max(queueing_seconds, CENTRALITY_SHARE * own.health.timings.round_trip)
     return [
-        item for item in serving if item.is_stable and _is_more_central(item, own, serving, queueing_seconds)
+        item for item in serving if item.is_stable and _is_more_central(item, own, serving, margin_seconds)
     ]
 
 
@@ -172,12 +171,7 @@ def choose_successor(
             own_seconds, other_seconds = getattr(timings, parts[0]), getattr(result.timings, parts[0])
             reason = f"{parts[0]} takes {own_seconds:.3f} s here and {other_seconds:.3f} s there"
             saved_seconds = max(getattr(timings, part) - getattr(result.timings, part) for part in parts)
-            is_conclusive = (
-                "transfer" in parts
-                and probe.request.size >= CONCLUSIVE_TRANSFER_BYTES
-                and timings.transfer - result.timings.transfer >= CONCLUSIVE_TRANSFER_SECONDS
-            )
-            return Handover(report.name, reason, None if is_conclusive else saved_seconds)
+            return Handover(report.name, reason, saved_seconds)
         if report in central and not list_slower_parts(result.timings, probe.timings):
             return Handover(report.name, "its round trips to the other replicas are shorter")
     return None

@@ -12,6 +12,9 @@ from fallowmere.replication.reports import Phase, ReplicaReport
 
 # etcd drops proposals while it tries to move the Raft leadership, so a failed move is not repeated at once.
 MEMBER_CHANGE_RETRY_SECONDS = 5.0
+# A move is an election. Over a slower link it can outlast the members' election timeout, as does every later
+# one, while the present Raft leader costs only a round trip for each write.
+MAX_MOVE_ROUND_TRIP_SECONDS = 0.35
 
 
 class Membership:
@@ -72,7 +75,11 @@ class Membership:
             await asyncio.sleep(STABLE_POLL_SECONDS)
             revoked_names = list(filter(self._revocations.is_rejected_server, self._peers.names))
             leader_name = choose_raft_leader(self._get_report(), list(self._peers.reports.values()))
-            targets = list(filter(self._peers.is_responsive, self._peers.names))
+            targets = [
+                name
+                for name in filter(self._peers.is_responsive, self._peers.names)
+                if self._peers.get_current_round_trip(name) < MAX_MOVE_ROUND_TRIP_SECONDS
+            ]
             is_misplaced = self._get_report().is_etcd_leader and leader_name in targets
             if revoked_names == removed_names and not is_misplaced:
                 continue

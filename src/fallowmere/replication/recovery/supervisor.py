@@ -54,6 +54,8 @@ MAX_RETRY_SECONDS = 2.0
 MAX_SEED_FAILURE_COUNT = 5
 # How long the chosen replica has to begin a generation, and a seed to find the data that its disk lacks.
 SEED_TIMEOUT_SECONDS = 4.0
+# After this long, a seed goes on without the promises that its recovery quorum does not need.
+PROMISE_WAIT_SECONDS = 3.0
 STALLED_DISK_REASON = "a file operation in the state directory does not return"
 # How long the first start waits for the round-trip times that say which replica should lead.
 MEASUREMENT_TIMEOUT_SECONDS = 0.8
@@ -123,7 +125,7 @@ class Supervisor:
                 await self._backoff.wait()
             except (EtcdError, SupersededError) as error:
                 log_event("member_stopped", generation=decision.generation, reason=str(error))
-                self._timeouts.record_failure()
+                self._timeouts.record_failure(isinstance(error, UnjoinableError))
                 # A seed depends on no other process, so its repeated failure is a local problem.
                 has_seed_failed = self.phase is Phase.SEEDING and isinstance(error, EtcdError)
                 seed_failure_count = seed_failure_count + 1 if has_seed_failed else 0
@@ -299,11 +301,23 @@ class Supervisor:
 
         async def request_promise(name: str) -> None:
             with suppress(PeerError):
-                await self._peers.call_peer(name, lambda peer: peer.promise_generation(seed.generation))
+                # A slow disk needs no timeout: another attempt would only ask it for another promise.
+                async with self._peers.open_transfer(name) as peer:
+                    await peer.promise_generation(seed.generation)
 
-        await asyncio.gather(*map(request_promise, list(self._peers.reports)))
-        reports = await self._peers.fetch_reports(list(self._peers.reports))
-        verdict = confirm_seed(seed, self._get_report(), reports, self._names)
+        async with open_task_group() as tasks:
+            requests = {name: tasks.create_task(request_promise(name)) for name in self._peers.reports}
+            while True:
+                if requests:
+                    await asyncio.wait(requests.values(), timeout=PROMISE_WAIT_SECONDS)
+                requests = {name: request for name, request in requests.items() if not request.done()}
+                names = [name for name in self._peers.reports if name not in requests]
+                reports = await self._peers.fetch_reports(names)
+                verdict = confirm_seed(seed, self._get_report(), reports, self._names)
+                if not isinstance(verdict, Wait) or not requests:
+                    break
+            for request in requests.values():
+                request.cancel()
         if isinstance(verdict, Wait):
             raise SupersededError(verdict.reason)
         return [self._get_report(), *reports]
@@ -312,11 +326,13 @@ class Supervisor:
         """Replace this replica's former member by a learner, which gets its vote once it has caught up."""
         cluster = self._etcd.get_client(serving_name)
         self._timeouts.prepare_start(self._peers.get_current_round_trip(serving_name))
+        self._timeouts.prepare_requests(serving_name)
         members = await self._membership.add_learner(cluster)
         # The member keeps its election timeout, and the first samples after a start are too long.
         self._timeouts.prepare_start(self._peers.get_current_round_trip(serving_name))
         learner = next(member for member in members if member.is_learner and member.name == self._name)
         async with self._etcd.run_member(generation, [member for member in members if member != learner]):
+            self._timeouts.prepare_requests(serving_name)
             # Since its report, the serving replica may have begun to seed the next generation. A vote there
             # would cost the seed its quorum when this member stops.
             if (actual := await cluster.read_value(GENERATION_KEY)) != b"%d" % generation:
@@ -411,6 +427,8 @@ class Supervisor:
             if self.phase is not Phase.SERVING:
                 # The gate's choice of a seed also follows round-trip times, which are not announced.
                 self._signal.notify()
+            elif any(report.is_leading for report in (self._get_report(), *self._peers.reports.values())):
+                self._timeouts.record_service(STABLE_POLL_SECONDS)
             await asyncio.sleep(STABLE_POLL_SECONDS)
             # The bound keeps a pause of this process from counting as a stall.
             leaderless_seconds += min(get_loop_time() - start_time, STALL_SECONDS * 0.6)
