@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple, get_args
 
 import click
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
@@ -22,7 +23,7 @@ from fallowmere.data.reader import iterate_rows
 from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.settings import is_final_round
-from fallowmere.runs.parents import adapt_parent
+from fallowmere.runs.parents import adapt_parent, inherit_split
 from fallowmere.runs.promotion import judge_against_baseline
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -86,7 +87,8 @@ def draw_scenario(seed: int) -> Scenario:
 def train_version(scenario: Scenario, directory: Path, current: Version | None = None) -> Version:
     """Return the first version, or the one after the change if `current` is given."""
     scenario.consortium.write_tables(directory, scenario.change if current else None)
-    schema = load_schema(directory / SCHEMA_FILE_NAME)
+    schema = inherit_split(load_schema(directory / SCHEMA_FILE_NAME), current.blob if current else None)
+    (directory / SCHEMA_FILE_NAME).write_bytes(msgspec.json.encode(schema))
     simulator = Simulator(
         TrainingSettings(head=scenario.head),
         directory,

@@ -31,7 +31,7 @@ def retrain_consortium(first_version, directory, **changes):
     return outcome, read_model_blob(second.blob).parameters
 
 
-@pytest.mark.parametrize("change", ["added_category"])
+@pytest.mark.parametrize("change", ["added_category", "added_number"])
 def test_useful_column_is_learned_and_the_trees_stay(first_version, tmp_path, change):
     outcome, parameters = retrain_consortium(first_version, tmp_path, change=change)
     assert outcome.is_promoted and outcome.mean_gain > CLEAR_GAIN

@@ -219,6 +219,7 @@ async def test_schedule_follows_a_new_category_key_and_a_run_adds_a_column(tmp_p
         await deployment.stop_servers()
         model = read_model_blob(read_stored_blob(state_directory, deployment.list_rounds(run)[-1].model))
         key = read_category_key(deployment.get_bundle("bank-a") / "category.key")
+        schema = replace(schema, split=SCHEMA.split_columns)
         assert (model.header.schema, model.scaling.vocabulary.key_fingerprint) == (schema, key.fingerprint)
         await deployment.check_audit()
 

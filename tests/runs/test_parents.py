@@ -14,7 +14,7 @@ from fallowmere.data.schema import load_schema
 from fallowmere.errors import InputError
 from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.privacy.keys import CategoryKey
-from fallowmere.runs.parents import adapt_parent
+from fallowmere.runs.parents import adapt_parent, inherit_split
 from fallowmere.serving.export import export_model
 from fallowmere.training.blobs import pack_model, read_model_blob
 from fallowmere.training.settings import TrainingSettings
@@ -148,6 +148,15 @@ def test_shrunk_base_tables_stay_shrunk_in_the_next_run(directory, first_run, sc
     )
     np.testing.assert_allclose(actual, expected, atol=1e-4)
     assert bool(models[1].scaling.vocabulary.base) == has_base
+
+
+def test_split_is_inherited_only_where_it_differs_from_that_of_all_columns(directory, first_run):
+    wide, blob = load_schema(directory / "wide" / "schema.json"), export_blob(first_run)
+    assert inherit_split(first_run.schema, blob) == first_run.schema
+    inherited = inherit_split(wide, blob)
+    assert inherited.split == first_run.schema.split_columns != wide.split_columns
+    assert inherit_split(wide, adapt_parent(blob, inherited)) == inherited
+    assert inherit_split(other := replace(wide, numeric=wide.numeric[1:]), blob) == other
 
 
 def test_column_before_those_of_the_parent_is_refused(first_run):

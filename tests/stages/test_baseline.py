@@ -1,9 +1,11 @@
 """A run's parent and its baseline as model blobs."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fallowmere.bilevel.problem import CORRECTION
+from fallowmere.data.encoding.scaling import STOPPING_ROWS_BY_IDENTITY
 from fallowmere.errors import InputError
 from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.models.fraud.evaluation import get_head_coefficients
@@ -14,6 +16,7 @@ from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from fallowmere.training.warm_start import check_parent_blob
 from tests.stages.test_evaluation import OPTIONS, assert_equal_models, finish_run
+from tests.support.frame_banks import write_banks
 
 SETTINGS = TrainingSettings(local_steps=2, options=OPTIONS)
 
@@ -100,6 +103,29 @@ def test_banks_without_the_key_of_the_baseline_report_no_comparison(directory, t
     finish_run(simulator)
     assert simulator.result.metrics["baseline_bank_count"] == 0
     assert "baseline_gain" not in simulator.result.metrics
+
+
+def test_cold_start_holds_out_the_rows_of_its_baseline(tmp_path):
+    def create_columns(rng, table_name, row_count):
+        amounts = rng.standard_normal(row_count)
+        return {"amount": amounts, "reference": np.arange(row_count), "label": amounts > 1}
+
+    write_banks(tmp_path / "data", create_columns, (2000, 100, 10), numeric=("amount",), id="reference")
+    blob = train_blob(create_simulator(tmp_path, round_count=2))
+    model = read_model_blob(blob)
+    scaling = model.scaling.to_arrays()
+    del scaling[STOPPING_ROWS_BY_IDENTITY]
+    earlier_blob = pack_model(model.header, model.parameters, scaling, {})
+    for parent, baseline, is_by_identity, is_compared in [
+        (None, blob, True, True),
+        (None, earlier_blob, False, True),
+        (earlier_blob, earlier_blob, False, True),
+        (blob, earlier_blob, True, False),
+    ]:
+        simulator = create_simulator(tmp_path, round_count=3, parent=parent, baseline=baseline)
+        finish_run(simulator)
+        assert (STOPPING_ROWS_BY_IDENTITY in simulator.state.scaling) == is_by_identity
+        assert ("baseline_gain" in simulator.result.metrics) == is_compared
 
 
 def test_model_that_has_fitted_the_held_out_rows_is_no_baseline(directory):

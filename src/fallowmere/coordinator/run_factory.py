@@ -21,7 +21,7 @@ from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import import_run, record_commit, resolve_parent
-from fallowmere.runs.parents import adapt_parent
+from fallowmere.runs.parents import adapt_parent, inherit_split
 from fallowmere.runs.requests import SubmitRun
 from fallowmere.runs.spec import RunSpec, decode_spec, encode_spec, resolve_run_policy
 from fallowmere.runs.stages import resolve_stages
@@ -157,7 +157,9 @@ class RunFactory:
         # The key is that of the present bundle, which may be newer than a schedule.
         spec = inherit_key(state.get_spec(entry), self.stored_run.spec)
         baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
-        if (parent := await self._read_parent(spec, state)) is not None:
+        parent = await self._read_parent(spec, state)
+        spec = replace(spec, schema=await asyncio.to_thread(inherit_split, spec.schema, parent or baseline))
+        if parent is not None:
             spec = replace(spec, parent_digest=await asyncio.to_thread(_compute_export_digest, spec, parent))
             # If the banks have a key of their own, every parent's differs from the expected one.
             has_new_key = spec.key_fingerprint != (await self._read_parent_spec(entry, state)).key_fingerprint

@@ -155,8 +155,11 @@ class BankData:
 
     def _attach_index(self, index: BankIndex, scaling: Scaling, cursor: RowCursor | None = None) -> None:
         scaling = adapt_scaling(scaling, index)
+        is_by_identity = scaling.stopping_rows_by_identity is not None
         train, validation, *pages = (
-            cache.omit_masks() if scaling.spelling == Spelling.CURRENT else cache
+            (cache.omit_masks() if scaling.spelling == Spelling.CURRENT else cache).select_split(
+                is_by_identity
+            )
             for cache in (index.train, index.validation, *index.pages)
         )
         self.train = StratifiedRows(train, index.schema, scaling, tuple(pages), cursor)

@@ -60,9 +60,9 @@ def find_held_out_rows(
 ) -> NDArray[np.bool_]:
     """Return whether each row of a validation table is held out, in row order.
 
-    The id that the schema declares decides. Without one, the features do. A frequent combination of them must
-    be split, or every bank would hold out the same few combinations. Its rows are told apart by a column that
-    looks like an id, and without one by their order.
+    The id that the schema declares decides. Without one, the features of `Schema.split_columns` do. A
+    frequent combination must be split, or every bank would hold out the same few combinations. Its rows are
+    told apart by a column that looks like an id, and without one by their order.
     `version` is the model's `Scaling.split_version`, and `id_column` is its `TableCache.id_column`.
 
     Raises:
@@ -156,8 +156,9 @@ def _hash_features(batch: Batch, schema: Schema) -> Keys:
     stored = get_hashes(records, "categorical", Spelling.FORMATTED)
     # A comparison with models of earlier releases needs their held-out rows, so other spellings stay apart.
     is_typed = np.column_stack([_find_typed_values(batch, name) for name in schema.categorical])
-    number_keys, portable = hash_numbers(records), np.where(is_typed, records["categorical"], stored)
-    return np.array([mix_columns(number_keys, words) for words in (stored, portable)])
+    split, portable = schema.split_columns, np.where(is_typed, records["categorical"], stored)
+    keys = hash_numbers(records, split.numeric_count)
+    return np.array([mix_columns(keys, words[:, : split.categorical_count]) for words in (stored, portable)])
 
 
 def _find_typed_values(batch: Batch, name: str) -> NDArray[np.bool_]:

@@ -30,6 +30,28 @@ def find_stopping_rows(number_keys: Keys, labels: NDArray[np.bool_]) -> NDArray[
     return mix_bits(keys) < np.uint64(STOPPING_SHARE * 2**64)
 
 
+def find_stopping_ids(id_hashes: NDArray[np.uint32], is_trusted: bool) -> NDArray[np.bool_]:
+    """Return whether each row is reserved for the stopping rule, given the hash of its id.
+
+    The ids that a training table reserves are among those that a validation table holds out, so training
+    does not read such a row through that table either. Its other rows therefore need another hash.
+    """
+    keys = mix_bits(id_hashes.astype(np.uint64))
+    return (mix_bits(keys) if is_trusted else keys) < np.uint64(STOPPING_SHARE * 2**64)
+
+
+def encode_stopping_flags(
+    by_numbers: NDArray[np.bool_], by_identity: NDArray[np.bool_]
+) -> NDArray[np.uint32]:
+    """Return the stored `is_stopping_row`: bit 0 is `by_numbers`, and bit 1 whether `by_identity` differs."""
+    return np.asarray(by_numbers + np.uint32(2) * (by_numbers != by_identity), np.uint32)
+
+
+def decode_stopping_flags(flags: NDArray[np.uint32], is_by_identity: bool) -> NDArray[np.uint32]:
+    """Return one argument of `encode_stopping_flags`, as 0 or 1."""
+    return np.asarray((flags ^ (flags >> 1) if is_by_identity else flags) & 1, np.uint32)
+
+
 def group_stopping_rows(
     is_stopping_row: NDArray[np.bool_], seconds: NDArray[np.float64], row_count: int
 ) -> NDArray[np.bool_]:
@@ -64,12 +86,12 @@ def number_equal_keys(keys: Keys) -> Keys:
     return keys
 
 
-def hash_numbers(records: Records) -> Keys:
-    """Return a hash of each record's unscaled numeric features."""
+def hash_numbers(records: Records, column_count: int | None = None) -> Keys:
+    """Return a hash of each record's unscaled numeric features, or of the first `column_count`."""
     keys = np.zeros(len(records), np.uint64)
     for start in range(0, len(records), _BLOCK_ROW_COUNT):
         block = slice(start, start + _BLOCK_ROW_COUNT)
-        columns = restore_round_amounts(records["numeric"][block].T.copy()) + np.float32(0)
+        columns = restore_round_amounts(records["numeric"][block, :column_count].T.copy()) + np.float32(0)
         # NaN and zero each have several bit patterns.
         columns[np.isnan(columns)] = np.nan
         keys[block] = mix_columns(keys[block], columns.view(np.uint32).T)

@@ -7,6 +7,7 @@ from collections import Counter
 from difflib import get_close_matches
 from itertools import product
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -23,6 +24,15 @@ def normalize_column_name(name: str) -> str:
     return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFC", name).strip().casefold())
 
 
+class SplitColumns(msgspec.Struct, frozen=True):
+    """The columns that select the held-out rows: the first of each role, the id and the time."""
+
+    numeric_count: Annotated[int, msgspec.Meta(ge=0)]
+    categorical_count: Annotated[int, msgspec.Meta(ge=0)]
+    has_id: bool
+    has_time: bool
+
+
 class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Column names by role.
 
@@ -36,6 +46,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         time: The column with the time of a transaction. It is a feature only if `numeric` lists it.
         label_delay_days: The age from which the label of a training row is final.
         optional: The features that are null in a file that lacks them.
+        split: Set by the leader if columns were added since the first version of a run's series.
     """
 
     numeric: tuple[str, ...]
@@ -47,6 +58,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     time: str | None = None
     label_delay_days: float | None = None
     optional: tuple[str, ...] | None = None
+    split: SplitColumns | None = None
 
     def __post_init__(self) -> None:
         if (feature_count := len(self.numeric) + len(self.categorical)) > MAX_FEATURE_COUNT:
@@ -98,6 +110,17 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return (*self.numeric, *self.categorical)
 
     @property
+    def split_columns(self) -> SplitColumns:
+        """`split` as far as this schema has its columns, or by default all columns."""
+        split = self.split or SplitColumns(MAX_FEATURE_COUNT, MAX_FEATURE_COUNT, has_id=True, has_time=True)
+        return SplitColumns(
+            len(self.numeric[: split.numeric_count]),
+            len(self.categorical[: split.categorical_count]),
+            split.has_id and self.id is not None,
+            split.has_time and self.time is not None,
+        )
+
+    @property
     def numeric_width(self) -> int:
         """The width of `Rows.numeric`: a scaled value and a null indicator for each numeric column."""
         return 2 * len(self.numeric)
@@ -115,7 +138,7 @@ def load_schema(path: Path) -> Schema:
         schema, keys = msgspec.json.decode(text, type=Schema), msgspec.json.decode(text).keys()
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InputError(f"cannot load schema {path}: {error}") from error
-    absent_keys = [key for key in Schema.__struct_fields__ if key not in keys]
+    absent_keys = [key for key in Schema.__struct_fields__ if key not in (*keys, "split")]
     for key in sorted(keys - set(Schema.__struct_fields__)):
         name = normalize_column_name(key).removesuffix("_column").removesuffix("_columns")
         if matches := get_close_matches(name, absent_keys, n=1, cutoff=_MIN_KEY_SIMILARITY):

@@ -5,12 +5,29 @@ Either way the result gives every row the score that the model's network gave it
 
 import dataclasses
 
+import msgspec
+
 from fallowmere.bilevel.problem import FOREST
 from fallowmere.data.schema import Schema
 from fallowmere.hashing import Buffer
 from fallowmere.privacy.base_tables import detach_encrypted_tables
 from fallowmere.training.added_columns import widen_model
 from fallowmere.training.blobs import pack_model, read_model_blob
+
+
+def inherit_split(schema: Schema, blob: Buffer | None) -> Schema:
+    """Return `schema` with the held-out rows of the model `blob`, if it begins with that model's columns.
+
+    Otherwise an added column would select other rows, most of which that model has fitted.
+    """
+    if blob is None:
+        return schema
+    earlier, plain = read_model_blob(blob).header.schema, msgspec.structs.replace(schema, split=None)
+    pairs = (earlier.numeric, schema.numeric), (earlier.categorical, schema.categorical)
+    if any(new[: len(old)] != old for old, new in pairs):
+        return schema
+    inherited = msgspec.structs.replace(schema, split=earlier.split_columns)
+    return plain if inherited.split_columns == plain.split_columns else inherited
 
 
 def adapt_parent(blob: Buffer, schema: Schema, new_key_fingerprint: int | None = None) -> Buffer:

@@ -13,7 +13,7 @@ from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.problem import BANK_COUNT, Arrays, HeadMode, Vector
-from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.encoding.scaling import STOPPING_ROWS_BY_IDENTITY, Scaling
 from fallowmere.data.schema import Schema
 from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import FraudModel, restore_fraud_model
@@ -55,6 +55,12 @@ def read_bank_count(packed: Vector) -> float:
     """Return the number of banks from which the baseline has learned, or 0 if that is unknown."""
     baseline = msgspec.msgpack.decode(packed.data, type=_PackedBaseline)
     return get_scalar(unpack_candidate(np.frombuffer(baseline.parameters, np.uint8)), BANK_COUNT, 0.0)
+
+
+def has_stopping_rows_by_identity(packed: Vector) -> bool:
+    """Return whether the baseline's scaling has STOPPING_ROWS_BY_IDENTITY."""
+    baseline = msgspec.msgpack.decode(packed.data, type=_PackedBaseline)
+    return STOPPING_ROWS_BY_IDENTITY in unpack_candidate(np.frombuffer(baseline.scaling, np.uint8))
 
 
 def unpack_baseline(packed: Vector, schema: Schema, run_model: Model, run_algorithm: Fallowmere) -> Baseline:

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import Segments
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.layout import BFLOAT_BITS, Segment
@@ -19,6 +20,7 @@ from fallowmere.data.encoding.scaling import (
     ADDED_COLUMN_COUNT,
     ENCODING_VERSION,
     POSITIVE_SHARES,
+    STOPPING_ROWS_BY_IDENTITY,
     Scaling,
     create_identity_scaling,
 )
@@ -41,6 +43,7 @@ from fallowmere.privacy.census import (
     extend_vocabulary,
 )
 from fallowmere.privacy.migration import ALIAS_SEGMENT, apply_aliases, create_aliases, declare_aliases
+from fallowmere.stages.baseline import BASELINE, has_stopping_rows_by_identity
 from fallowmere.stages.histograms import create_histogram_segments, join_histograms, split_histograms
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
 from fallowmere.stages.masked_histograms import (
@@ -49,6 +52,7 @@ from fallowmere.stages.masked_histograms import (
     join_masked_histograms,
     split_masked_histograms,
 )
+from fallowmere.stages.revision import is_first_revision
 from fallowmere.stages.states import EncodingState, ScreeningState, TrainingState
 from fallowmere.stages.upload_layouts import create_segment
 from fallowmere.stages.warnings import warn_once
@@ -125,17 +129,27 @@ class EncodingServer:
             self.key_fingerprint,
             self.stage.adopts_common_key is True,
         )
+        split = {STOPPING_ROWS_BY_IDENTITY: create_scalar(1)} if self._starts_split_by_identity(state) else {}
         if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
             stage = replace(self.stage, tied_fingerprints=tuple(fingerprints.tolist()))
             if MOMENTS not in sums:
                 return StageResult(stage)
             # The difference of two sums of these histograms would reveal the banks that only one has.
-            scaling = self._fit_scaling(scaling, sums) | _get_vocabulary(scaling).to_arrays()
+            scaling = self._fit_scaling(scaling, sums) | split | _get_vocabulary(scaling).to_arrays()
             return StageResult(replace(stage, needs_histograms=False), scaling=scaling)
         if ALIAS_SEGMENT in tables:
             vocabulary = apply_aliases(vocabulary, tables)
         next_stage = ScreeningState() if self.stage.precedes_screening else TrainingState()
-        return StageResult(next_stage, scaling=self._fit_scaling(scaling, sums) | vocabulary.to_arrays())
+        return StageResult(
+            next_stage, scaling=self._fit_scaling(scaling, sums) | split | vocabulary.to_arrays()
+        )
+
+    def _starts_split_by_identity(self, state: RunState) -> bool:
+        """Return whether a cold start gets STOPPING_ROWS_BY_IDENTITY. It must follow its baseline."""
+        has_identity = self.schema.id or self.schema.time
+        if not has_identity or _has_numeric_part(state.scaling) or is_first_revision(state.arrays):
+            return False
+        return BASELINE not in state.arrays or has_stopping_rows_by_identity(state.arrays[BASELINE])
 
     def _fit_scaling(self, scaling: Arrays, sums: Arrays) -> Arrays:
         join_sums = join_masked_histograms if MOMENTS in sums else join_histograms

@@ -42,7 +42,7 @@ from fallowmere.bilevel.problem import (
 )
 from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment
-from fallowmere.data.encoding.scaling import Scaling
+from fallowmere.data.encoding.scaling import STOPPING_ROWS_BY_IDENTITY, Scaling
 from fallowmere.errors import InputError
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.fraud import FraudModel
@@ -57,7 +57,13 @@ from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import mixture, paired_losses, trusted_correction
-from fallowmere.stages.baseline import BASELINE, MISSING_BANK_METRIC, read_bank_count, unpack_baseline
+from fallowmere.stages.baseline import (
+    BASELINE,
+    MISSING_BANK_METRIC,
+    has_stopping_rows_by_identity,
+    read_bank_count,
+    unpack_baseline,
+)
 from fallowmere.stages.bilevel import list_download_segments
 from fallowmere.stages.candidates import (
     CHANGE,
@@ -379,7 +385,7 @@ class EvaluationBank:
         seed = int(task.rng.integers(2**63))
         if self.stage.steps[0] == "baseline":
             delivered = _score_version(problem, point, context, seed)
-            baseline = self._score_baseline(bank, task.arrays[BASELINE], seed)
+            baseline = self._score_baseline(bank, task, seed)
             return _compare_versions(baseline, delivered, median), task.private
         rows = _open_held_out_rows(problem, context, seed)
         reference = rows.compute_losses(point, context)
@@ -387,8 +393,12 @@ class EvaluationBank:
         weight = report_disagreement(reference.disagreement, median)[1]
         return paired_losses.report_losses(reference, others, weight), task.private
 
-    def _score_baseline(self, bank: Bank, packed: Vector, seed: int) -> _VersionScores:
-        """Return the losses on the rows of `seed`, or none if the bank lacks the baseline's category key."""
+    def _score_baseline(self, bank: Bank, task: BankTask, seed: int) -> _VersionScores:
+        """Score the rows of `seed`, unless the baseline has fitted them or the bank lacks its key."""
+        if has_stopping_rows_by_identity(packed := task.arrays[BASELINE]) != (
+            STOPPING_ROWS_BY_IDENTITY in task.scaling
+        ):
+            return _VersionScores(NO_LOSSES)
         baseline = unpack_baseline(packed, bank.get_index().schema, self.model, self.algorithm)
         try:
             parameters, scaling = decrypt_model(baseline.parameters, baseline.scaling, bank.category_key)

@@ -135,6 +135,7 @@ def create_baseline_arrays(blob: Buffer, settings: TrainingSettings, schema: Sch
     if (
         {header.settings.algorithm, settings.algorithm} != {"default"}
         or stored.version_one_arrays is not None
+        or stored.header.schema.split_columns != schema.split_columns
         or (len(names) > 1 and not names <= set(get_args(ModelSize)))
         or any(getattr(header.schema, role) != getattr(schema, role) for role in _FEATURE_ROLES)
     ):
@@ -280,6 +281,11 @@ def _read_tensors(parent: Parent, schema: Schema) -> Arrays:
     if metadata.get(FORMAT_VERSION_KEY) == "1":
         tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
     # Rows that the parent was trained on must not become held-out rows.
+    if exported.split is not None and exported.split_columns != schema.split_columns:
+        raise InputError(
+            f"{parent.name} was trained with split = {msgspec.to_builtins(exported.split)}, which selects "
+            "the held-out rows; copy that into the schema"
+        )
     if exported.id is None and schema.id is not None:
         tensors[SCALING_PREFIX + SPLIT_BY_FEATURES] = np.ones(1, np.float32)
     elif exported.id is not None and schema.id is None:

@@ -42,6 +42,7 @@ EXACT_CODES = "exact_codes"
 VERSION_ONE_SPELLINGS = "version_one_spellings"
 FITTED_HELD_OUT_ROWS = "fitted_held_out_rows"
 SPLIT_BY_FEATURES = "split_by_features"
+STOPPING_ROWS_BY_IDENTITY = "stopping_rows_by_identity"
 POSITIVE_SHARES = "positive_shares"
 ADDED_COLUMN_COUNT = "added_column_count"
 FEATURE_SPLIT_VERSION, SPLIT_VERSION = 2, 3
@@ -56,6 +57,7 @@ _OPTIONAL_ARRAYS = (
     VERSION_ONE_SPELLINGS,
     FITTED_HELD_OUT_ROWS,
     SPLIT_BY_FEATURES,
+    STOPPING_ROWS_BY_IDENTITY,
     POSITIVE_SHARES,
     ADDED_COLUMN_COUNT,
 )
@@ -100,6 +102,7 @@ class Scaling:
         version_one_spellings: [1] if categories have `Spelling.VERSION_ONE`.
         fitted_held_out_rows: [1] if the model descends from a baseline of format version 1, with its split.
         split_by_features: [1] if the model descends from one whose schema had no `id`, and its own has one.
+        stopping_rows_by_identity: [1] if `id` and `time` select the stopping rows. Up to 8324d74 neither did.
         positive_shares: The share of each column's nonzero values that are positive, or 0.5 if it has none.
         added_column_count: Until the encoding stage ends, [the number of last columns that a parent lacks].
     """
@@ -123,6 +126,7 @@ class Scaling:
     split_by_features: NDArray[np.float32] | None = None
     positive_shares: NDArray[np.float32] | None = None
     added_column_count: NDArray[np.float32] | None = None
+    stopping_rows_by_identity: NDArray[np.float32] | None = None
 
     @property
     def spelling(self) -> Spelling:

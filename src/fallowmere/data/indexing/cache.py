@@ -21,6 +21,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from fallowmere.data.files.snapshot import FileSizes
+from fallowmere.data.row_keys import decode_stopping_flags
 from fallowmere.data.rows import Records, create_record_dtype, view_words
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError
@@ -109,6 +110,7 @@ class TableCache:
     Attributes:
         dtype: That of the records that are returned.
         stored_dtype: The same without masks.
+        is_split_by_identity: See `select_split`. With None, `is_stopping_row` has the flags of both splits.
     """
 
     path: Path
@@ -122,6 +124,7 @@ class TableCache:
     file_sizes: FileSizes = field(compare=False)
     sections: Sections
     thinned_labels: tuple[int, ...]
+    is_split_by_identity: bool | None = None
 
     @property
     def is_complete(self) -> bool:
@@ -141,6 +144,10 @@ class TableCache:
         extents = self.split_extents[split_version - 1]
         return replace(self, extents=tuple(extent for extent in extents if extent.group == group))
 
+    def select_split(self, is_by_identity: bool) -> "TableCache":
+        """Return a cache whose records have an `is_stopping_row` of 0 or 1, by id and time or by values."""
+        return replace(self, is_split_by_identity=is_by_identity)
+
     def omit_masks(self) -> "TableCache":
         """Return a cache whose records have only the current `Spelling`, and about half the size."""
         return replace(self, dtype=self.stored_dtype)
@@ -148,6 +155,10 @@ class TableCache:
     def read_windows(self, windows: Sequence[Window]) -> Records:
         """Return the records of `windows`, one after another."""
         records = self.read_section(0, self.stored_dtype, windows)
+        if self.is_split_by_identity is not None:
+            records["is_stopping_row"] = decode_stopping_flags(
+                records["is_stopping_row"], self.is_split_by_identity
+            )
         if self.dtype == self.stored_dtype:
             return records
         result, width = np.zeros(len(records), self.dtype), records.itemsize // 4

@@ -110,8 +110,9 @@ class ChunkedTable:
         ]
 
     def read_chunk(self, chunk: Chunk, names: Sequence[str]) -> Iterator[Batch]:
-        """Yield the columns `names` of `chunk`."""
+        """Yield the columns `names` of `chunk`, without the schema's id if its file lacks that."""
         file = self._open_file(chunk.path)
+        names = [name for name in dict.fromkeys(names) if name in file.stored_names]
         state = self.start_states.pop((chunk.path, chunk.byte_range), None)
         yield from file.read_batches(names, chunk.byte_range or chunk.row_group, state)
         if file.end_state:
@@ -199,7 +200,7 @@ def _read_ranges(
 
 
 def _open_file(snapshot: TableSnapshot, schema: Schema, names: Sequence[str], path: Path) -> TableFile:
-    file = TableFile(snapshot, path, names, schema=schema)
+    file = TableFile(snapshot, path, names, [schema.id] if schema.id else [], schema)
     file.keep_dictionaries(schema)
     return file
 

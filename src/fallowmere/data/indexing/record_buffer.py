@@ -8,11 +8,18 @@ from numpy.typing import NDArray
 from fallowmere.data.formats.ages import compute_age_days
 from fallowmere.data.indexing.cache import Sections
 from fallowmere.data.indexing.strata import STRATUM_COUNT, Strata
-from fallowmere.data.row_keys import find_stopping_rows, group_stopping_rows, hash_numbers
+from fallowmere.data.row_keys import (
+    encode_stopping_flags,
+    find_stopping_rows,
+    group_stopping_rows,
+    hash_numbers,
+)
 from fallowmere.data.rows import AGE_FIELD, Records, create_record_dtype, view_words
 from fallowmere.data.schema import Schema
 
 BLOCK_BYTES = 1 << 20
+# The `is_stopping_row` of a new record until `shuffle_records`: its side by its id. It is 0 if it has no id.
+TRAINING_ID, STOPPING_ID = 1, 2
 
 
 def create_origin_dtype(schema: Schema) -> np.dtype[np.void]:
@@ -27,6 +34,7 @@ class RecordBuffer:
         self._dtype, self._origin_dtype = create_record_dtype(schema, False), create_origin_dtype(schema)
         self._mask_bytes = create_record_dtype(schema).itemsize - self._dtype.itemsize
         self._records, self._masks, self._origins, self._strata = (bytearray() for _ in range(4))
+        self._split = schema.split_columns
         self._order = [np.empty(0, np.intp)]
         self._shuffled_count = self._decided_count = 0
 
@@ -50,11 +58,15 @@ class RecordBuffer:
     def shuffle_records(self) -> NDArray[np.int64]:
         """Fix the order of the records since the previous call, and return their number in each stratum."""
         records = np.frombuffer(self._records, self._dtype)[self._decided_count :]
-        is_stopping_row = find_stopping_rows(hash_numbers(records), records["label"] > 0)
-        if "time" in (self._origin_dtype.names or ()):
+        by_numbers = find_stopping_rows(
+            hash_numbers(records, self._split.numeric_count), records["label"] > 0
+        )
+        id_sides = records["is_stopping_row"]
+        by_identity = np.where(id_sides, id_sides == STOPPING_ID, by_numbers)
+        if self._split.has_time:
             times = np.frombuffer(self._origins, self._origin_dtype)["time"][self._decided_count :]
-            is_stopping_row = group_stopping_rows(is_stopping_row, times, len(self))
-        records["is_stopping_row"] = is_stopping_row
+            by_identity = group_stopping_rows(by_identity, times, len(self))
+        records["is_stopping_row"] = encode_stopping_flags(by_numbers, by_identity)
         strata = np.frombuffer(self._strata, np.uint16)[self._shuffled_count :]
         # Stored models need this order to keep their heads.
         order = np.random.default_rng(1).permutation(len(strata))

@@ -1,0 +1,26 @@
+# An appended or shifted column moved the held-out rows
+
+**Finder.** An independent tester (a model).
+
+**Symptom.** After a numeric column was appended, or the account's age had risen by a day, better versions were "found worse" by 0.03 to 0.07 nats. Without `id`,
+`evaluate --data` also read rows that the parent had trained on.
+
+**Cause.** The held-out noisy rows were a hash of all numeric values and the label, even with `id`. After any change, the current version had fitted 92% of them.
+A second tester saw the same after an upgrade from 8324d74 with `time`, because whole hours had since replaced single rows.
+
+**Fix.** A split now belongs to a series.
+
+- With `id`, a new series hashes only that, or holds out whole hours with `time`. The hash is that of the validation table, so a reviewed training row is not fitted as a trusted row while it is held out as a noisy one.
+- A record stores its side under that rule and under 8324d74's, and the model's scaling says which holds. A cold start takes the rule of its baseline, so stored series keep theirs.
+- The leader writes into a run's schema which columns the earlier model's split had. Appended columns, or a newly declared `time`, then count in neither split.
+- Two models whose rules or columns differ are not compared, instead of compared wrongly.
+
+**Options not taken.** The index could store a flag for every prefix of the columns, but each needs a sort of all records, on the path of a run's start. The validation table's split
+cannot be computed from the index at all. A stored series could move to ids by holding out both sets for a run, but its tables and its frozen descendants have fitted the new rows.
+
+**Limits.** Where values decide, a changed value still moves its row: nothing else identifies it. That includes stored series with `id`, whose earlier values are gone.
+
+**Cost.** Indexing a training table also decodes its id column, if the schema declares one. A stored series does not get the protection
+of whole hours against bursts, until it starts under a new name.
+
+**Test.** `tests/data/test_stable_splits.py`, `tests/stages/test_baseline.py`, `tests/runs/test_parents.py`, `tests/benchmarks/test_retraining.py`.
