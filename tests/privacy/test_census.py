@@ -138,3 +138,14 @@ def test_export_without_a_vocabulary_keeps_the_row_of_each_shared_value():
     parameters, scaling = decrypt_model(parameters, scaling, KEY)
     ids = scaling.vocabulary.encode_hashes(np.array([[7], [1234], [8]], np.uint32)).ravel()
     assert parameters[EMBEDDING].reshape(row_count, -1)[ids, 0].tolist() == [4 * 7, 4 * 34, 0]
+
+
+def test_new_values_replace_the_least_important_unlisted_ones_of_a_full_vocabulary(monkeypatch):
+    monkeypatch.setattr("fallowmere.privacy.census.MAX_VOCABULARY_SIZE", 6)
+    vocabulary = run_census([[1, 2, 3, 4, 5]] * 2)
+    before = decrypt_values(vocabulary)
+    importances = np.array([{1: np.inf, 2: 0, 3: 2, 4: 0.1, 5: 0.2}[value] for value in before])
+    samples = [[2, 6, 7, 8], [6, 7, 8]]
+    after = decrypt_values(run_census(samples, vocabulary=vocabulary, importances=importances))
+    assert sorted(after) == [1, 2, 3, 6, 7, 8]
+    assert [after.index(value) for value in (1, 2, 3)] == [before.index(value) for value in (1, 2, 3)]

@@ -9,6 +9,7 @@ from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fallowmere.bilevel.segments import RowValues, SparseRows
 from fallowmere.data.encoding.scaling import Scaling
@@ -90,12 +91,15 @@ def extend_vocabulary(
     bank_count: int,
     expected_fingerprint: int | None = None,
     adopts_common_key: bool = True,
+    importances: NDArray[np.floating] | None = None,
 ) -> Vocabulary:
     """Append the shared tokens in `sums`, the sum of `bank_count` censuses, to the encrypted `vocabulary`.
 
     The most widely held come first, so they never collide with each other in a table that is too small.
     The first census also fixes the key's fingerprint: `expected_fingerprint` if most banks sent it, or any
     that two thirds of the banks sent (all banks, without `adopts_common_key`). Otherwise it changes nothing.
+    Tokens beyond MAX_VOCABULARY_SIZE replace those that no bank has listed, in ascending order of their
+    `importances`. One whose importance is infinite stays, and so do all without that argument.
     """
     tokens, fingerprints = vocabulary.values, sums[FINGERPRINT_SEGMENT]
     for census in (sums[name] for name in (TOKEN_SEGMENT, PARENT_SEGMENT) if name in sums):
@@ -113,7 +117,13 @@ def extend_vocabulary(
             fingerprint = int(fingerprints.indices[key_counts.argmax()])
         else:
             return vocabulary
-    return replace(vocabulary, values=tokens[:MAX_VOCABULARY_SIZE], key_fingerprint=fingerprint)
+    tokens, excess_tokens = np.split(tokens, [MAX_VOCABULARY_SIZE])
+    if len(excess_tokens) and importances is not None:
+        is_listed = np.isin(vocabulary.values, sums[TOKEN_SEGMENT].indices)
+        positions = np.flatnonzero(~is_listed & np.isfinite(importances))
+        positions = positions[np.argsort(importances[positions], kind="stable")[: len(excess_tokens)]]
+        tokens[positions] = excess_tokens[: len(positions)]
+    return replace(vocabulary, values=tokens, key_fingerprint=fingerprint)
 
 
 def encrypt_hashes(category_hashes: Words, vocabulary: Vocabulary, key: CategoryKey | None) -> Words:

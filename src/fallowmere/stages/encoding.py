@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.problem import EFFECTS, Arrays, Vector
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.codec.layout import BFLOAT_BITS, Segment
 from fallowmere.data.bank import compute_index_histograms
@@ -56,6 +56,7 @@ from fallowmere.stages.revision import is_first_revision
 from fallowmere.stages.states import EncodingState, ScreeningState, TrainingState
 from fallowmere.stages.upload_layouts import create_segment
 from fallowmere.stages.warnings import warn_once
+from fallowmere.trees.binning import COUNTED_ID_COUNT
 
 # The only masked segment of a round without histograms. Every round of a masked stage has a seal.
 _PRESENCE = Segment("presence", 1, BFLOAT_BITS, 1.0)
@@ -128,6 +129,7 @@ class EncodingServer:
             bank_count,
             self.key_fingerprint,
             self.stage.adopts_common_key is True,
+            None if is_first_revision(state.arrays) else self._measure_importances(state),
         )
         split = {STOPPING_ROWS_BY_IDENTITY: create_scalar(1)} if self._starts_split_by_identity(state) else {}
         if vocabulary.key_fingerprint is None and len(fingerprints := tables[FINGERPRINT_SEGMENT].indices):
@@ -143,6 +145,15 @@ class EncodingServer:
         return StageResult(
             next_stage, scaling=self._fit_scaling(scaling, sums) | split | vocabulary.to_arrays()
         )
+
+    def _measure_importances(self, state: RunState) -> Vector:
+        """Return the size of each vocabulary value's effect, which a value that replaces it starts from.
+
+        It is infinite for the ids that a parent's trees may read.
+        """
+        ids = len(self.schema.categorical) + np.arange(len(_get_vocabulary(state.scaling).values))
+        effects = state.arrays.get(EFFECTS, np.zeros(1, np.float32))
+        return np.where(ids < COUNTED_ID_COUNT, np.float32(np.inf), np.abs(effects[ids % effects.size]))
 
     def _starts_split_by_identity(self, state: RunState) -> bool:
         """Return whether a cold start gets STOPPING_ROWS_BY_IDENTITY. It must follow its baseline."""
