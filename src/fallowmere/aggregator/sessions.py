@@ -30,6 +30,7 @@ from fallowmere.protocol.aggregator import AggregatorCore
 from fallowmere.protocol.bank_session import BankSession
 from fallowmere.protocol.records import CommitRecord, decode_record
 from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.runs.catalog import Catalog
 from fallowmere.transport.frames import MAX_FRAME_BYTES, send_frame
 from fallowmere.transport.identity import Role
 from fallowmere.transport.revocations import Revocations
@@ -131,6 +132,14 @@ class BankConnections:
             self._due_connections.pop(connection, None)
             if connection in self.open_connections:
                 connection.advance_session(now)
+
+
+def find_last_round(catalog: Catalog, run: str) -> int | None:
+    """Return the last round of an ended `run`. A version's run may have left `Catalog.runs`."""
+    if entry := catalog.find_run(run):
+        return entry.last_round
+    versions = (version for model in catalog.models for version in model.versions)
+    return max((version.round for version in versions if version.run == run), default=None)
 
 
 def _summarize_rounds(core: AggregatorCore) -> object:
@@ -281,11 +290,11 @@ class _Connection:
         # The leader's answer proves that this aggregator's head and its catalog are not old ones.
         leader_round = await self._state.fetch_leader_round(run)
         collector, entry = self._state.core.collectors.get(run), self._state.catalog.find_run(run)
+        if leader_round is None and (last_round := find_last_round(self._state.catalog, run)) is not None:
+            path = f"{COMMITS_PATH}/{run}/{last_round}"
+            return await self._state.upstream.query_coordinators(path, decode_record)
         if leader_round is None and entry is None and self._state.core.catalog:
             return None
-        if leader_round is None and entry and entry.last_round is not None:
-            path = f"{COMMITS_PATH}/{run}/{entry.last_round}"
-            return await self._state.upstream.query_coordinators(path, decode_record)
         if leader_round is None or not (collector and collector.head) or collector.head.round < leader_round:
             raise RefusalError(Reason.UNAVAILABLE, f"this aggregator lacks the latest round of run {run}")
         return collector.head
