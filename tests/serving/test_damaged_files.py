@@ -16,7 +16,7 @@ from fallowmere.client.held_out_quality import (
     read_held_out_quality,
     write_held_out_quality,
 )
-from fallowmere.client.own_model import HEADS_DIRECTORY_NAME, load_own_parameters
+from fallowmere.client.own_model import HEADS_DIRECTORY_NAME, is_head_replaced, load_own_parameters
 from fallowmere.data.indexing.index_loader import open_offline_index
 from fallowmere.data.reader import write_scores
 from fallowmere.errors import InputError
@@ -60,6 +60,17 @@ def load_head(model, bank, fit_head):
 
 def get_head_path(model, bank):
     return bank.state_directory / HEADS_DIRECTORY_NAME / f"round-{model.header.round}.bin"
+
+
+def test_export_with_another_head_than_the_stored_one_is_recognized(simulator, bank, tmp_path):
+    model = simulator.get_model()
+    arguments = bank.state_directory, model.header.round, tmp_path / "export" / "model.safetensors"
+    export_model(model, bank, tmp_path / "export")
+    assert not is_head_replaced(*arguments)
+    get_head_path(model, bank).unlink()
+    assert not is_head_replaced(*arguments)
+    load_head(model, bank, lambda: 1)
+    assert is_head_replaced(*arguments)
 
 
 def test_damaged_safetensors_file_is_named(export_directory):

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.problem import HEAD, Arrays
 from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
 from fallowmere.client.storage import CACHE_DIRECTORY_NAME, MODEL_FILE_NAME
 from fallowmere.codec.container import CONTAINER_MAGIC, ContainerError, pack_container, unpack_container
@@ -24,6 +24,8 @@ from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.hashing import compute_digest
 from fallowmere.training.blobs import SharedModel, is_finite
+from fallowmere.training.tensor_files import read_tensor_file
+from fallowmere.training.warm_start import PARAMETERS_PREFIX
 
 HEADS_DIRECTORY_NAME = "heads"
 _LOCK_FILE_NAME = "heads.lock"
@@ -100,6 +102,21 @@ def is_head_superseded(state_directory: Path, data_directory: Path, round_number
     except (FileNotFoundError, DamagedFileError):
         return False
     return is_superseded(data_directory, head.header.data_version)
+
+
+def is_head_replaced(state_directory: Path, round_number: int, export_path: Path) -> bool:
+    """Return whether that round has a stored head, and the export at `export_path` has another.
+
+    A refit stores the head before its export is installed, and a process may end in between.
+    """
+    path, heads = _get_head_path(state_directory, round_number), []
+    for head_path in (path, *path.parent.glob(f"{path.stem}-*{path.suffix}")):
+        with suppress(FileNotFoundError, DamagedFileError):
+            heads.append(_read_head(head_path).arrays.get(HEAD))
+    with suppress(InputError):
+        exported = read_tensor_file(export_path).tensors.get(PARAMETERS_PREFIX + HEAD, ()) if heads else ()
+        return bool(heads) and not any(head is None or np.array_equal(head, exported) for head in heads)
+    return False
 
 
 def _get_head_path(state_directory: Path, round_number: int) -> Path:

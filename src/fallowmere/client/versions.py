@@ -17,7 +17,7 @@ from fallowmere.client.bank_run import BankRun
 from fallowmere.client.child_processes import create_child_command, create_child_environment
 from fallowmere.client.export_server import ExportServer, export_server
 from fallowmere.client.model_store import ModelStore, StoredVersion, VersionRecord
-from fallowmere.client.own_model import is_head_superseded
+from fallowmere.client.own_model import is_head_replaced, is_head_superseded
 from fallowmere.client.session import Session
 from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, delete_model_blob
 from fallowmere.data.files.interruption import interrupt_on
@@ -31,6 +31,7 @@ from fallowmere.protocol import participant
 from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.catalog import CatalogVersion
 from fallowmere.training.origin import ModelOrigin
+from fallowmere.training.tensor_files import SAFETENSORS_FILE_NAME
 
 EXPORT_MODULE = "fallowmere.serving.version_export"
 EXPORT_NICENESS = 10
@@ -143,6 +144,9 @@ class VersionInstaller:
                 await self.export_version()
 
     async def _is_head_superseded(self, data_directory: Path) -> bool:
+        export_path = self.store.current_path / SAFETENSORS_FILE_NAME
+        if await asyncio.to_thread(is_head_replaced, self.run.directory, self.version.round, export_path):
+            return True
         stop_event = threading.Event()
         try:
             with interrupt_on(stop_event):

@@ -28,12 +28,11 @@ from fallowmere.training.tensor_files import (
     DAMAGED_EXPORT_ADVICE,
     DIGEST_KEY,
     FORMAT_VERSION_KEY,
+    SAFETENSORS_FILE_NAME,
     encode_tensor_file,
     read_tensor_file,
 )
 from fallowmere.training.warm_start import PARAMETERS_PREFIX, SCALING_PREFIX, create_export_file
-
-SAFETENSORS_FILE_NAME = "model.safetensors"
 
 
 @dataclass(frozen=True)

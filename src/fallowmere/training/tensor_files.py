@@ -14,6 +14,7 @@ from fallowmere.codec.container import NamedArrays
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
 
+SAFETENSORS_FILE_NAME = "model.safetensors"
 DIGEST_KEY = "digest"
 FORMAT_VERSION_KEY = "format_version"
 EXPORT_FORMAT_VERSION = "5"  # A reader of version 4 would ignore the trees, and so give wrong scores.
