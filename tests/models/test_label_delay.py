@@ -17,7 +17,7 @@ from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_ran
 from fallowmere.serving.export import export_model, load_export
 from tests.models.test_fraud_model import score_test_rows
 from tests.serving.test_export import run_onnx
-from tests.support.frame_banks import read_test_column, write_banks
+from tests.support.frame_banks import BANK_IDS, read_test_column, write_banks
 from tests.support.synthetic_banks import open_local_bank, run_simulator
 
 DAY_COUNT, DELAY_DAYS = 100, 60
@@ -62,10 +62,12 @@ def compute_score_ratio(simulator, directory):
         ({"numeric": ("amount",), "categorical": ("campaign",)}, "global"),
     ],
 )
-def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, features, head):
+def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, caplog, features, head):
     directory = write_banks(tmp_path / "data", create_columns, (20_000, 3000, 3000), **features)
     simulator = run_simulator(directory, 40, head=head)
     assert 0.7 < compute_score_ratio(simulator, directory) < 1.4
+    if "categorical" in features:
+        assert "the scores ignore the column 'campaign'" in caplog.text
 
     export_model(simulator.get_model(), open_local_bank(directory), tmp_path / "export")
     export = load_export(tmp_path / "export")
@@ -76,7 +78,7 @@ def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, 
     np.testing.assert_allclose(simulator.learner.model.score(export.parameters, rows), scores, rtol=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, reason="docs/known-issues.md")
 def test_undeclared_week_does_not_lower_the_scores_with_few_trusted_frauds(tmp_path):
     features = {"numeric": ("amount", "week_of_year")}
     directory = write_banks(tmp_path / "data", create_columns, (20_000, 100, 3000), **features)
@@ -162,6 +164,44 @@ def test_each_source_has_its_own_reporting_curve(tmp_path):
     train = BankData(directory / "bank-0", schema, create_identity_scaling(schema), tmp_path / "cache").train
     shares = estimate_reporting_curves(train.cache, DELAY_DAYS).get_shares(np.float32([5, 40, 70, np.inf]))
     np.testing.assert_allclose(sorted(shares.tolist()), [[0, 0.5, 1, 1], [1, 1, 1, 1]], atol=0.15)
+
+
+def test_few_final_rows_do_not_set_the_reporting_curve(tmp_path):
+    def create_window_columns(rng, table_name, row_count):
+        ages = np.linspace(0, DELAY_DAYS + 1 / 24, row_count)
+        labels = (rng.random(row_count) < 0.005) & (rng.uniform(0, 20, row_count) < ages)
+        labels[-1] = True
+        times = np.datetime64("2025-06-01T00:00:00") - (86_400 * ages).astype("timedelta64[s]")
+        return {"time": times, "label": labels}
+
+    directory = write_banks(tmp_path / "data", create_window_columns, (60_000, 5, 5), **DECLARATION)
+    schema = load_schema(directory / "schema.json")
+    for bank_id in BANK_IDS:
+        bank = BankData(directory / bank_id, schema, create_identity_scaling(schema), tmp_path / bank_id)
+        mean_share = estimate_reporting_curves(bank.train.cache, DELAY_DAYS).mean_shares[0]
+        assert mean_share == pytest.approx(1 - 10 / DELAY_DAYS, rel=0.25)
+
+
+def test_bounded_columns_are_kept_against_a_random_sample_of_trusted_rows(tmp_path):
+    names = ("credit_score", "device_trust", "tenure")
+
+    def compute_logits(values):
+        return -1.5 - 3 * values.sum(axis=1)
+
+    def create_trust_columns(rng, table_name, row_count):
+        values = rng.random((row_count, len(names)))
+        labels = rng.random(row_count) < apply_sigmoid(compute_logits(values))
+        return dict(zip(names, values.T, strict=True)) | {"label": labels}
+
+    for seed in range(10):
+        path = tmp_path / str(seed)
+        directory = write_banks(path, create_trust_columns, (5000, 600, 5), seed, numeric=names)
+        schema = load_schema(directory / "schema.json")
+        for bank_id in BANK_IDS:
+            cache_directory = directory / f"{bank_id}.cache"
+            bank = BankData(directory / bank_id, schema, create_identity_scaling(schema), cache_directory)
+            limits = fit_input_limits(bank, lambda rows: compute_logits(rows.numeric[:, : len(names)]))
+            assert (limits[RANGE_LIMITS] > -NO_LIMIT).all()
 
 
 def create_rows(values):

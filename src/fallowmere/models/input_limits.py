@@ -6,8 +6,10 @@ trusted rows show the error: they are more likely if the column is constant. Suc
 categorical, is then constant for all rows.
 """
 
+import logging
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 
@@ -22,9 +24,9 @@ from fallowmere.models.row_identity import add_row_keys
 TRAIN_ROW_COUNTS, TRUSTED_ROW_COUNTS = (10_000, 50_000), (500, 2000)  # Fraud labels, and legitimate rows.
 MIN_REFERENCE_ROWS, MAX_REFERENCE_ROWS = 500, 1000
 # In nats, what the trusted rows must gain from a constant column. Under a right model, the probability of
-# that is below exp(-gain). A column that ends abruptly with low scores is already likely to be a time.
-MIN_GAIN, MIN_SUSPECT_GAIN = 5.0, 1.5
-# Besides those, the columns with the most evidence of missing labels are tested.
+# that is below exp(-gain). Each further column of a group must add the second value.
+MIN_GAIN, MIN_FURTHER_GAIN = 5.0, 1.5
+# Besides those that end abruptly with low scores, this many columns that lack labels are tested.
 TESTED_COUNT, MIN_EVIDENCE, QUANTILE_COUNT = 4, 6.0, 8
 # The fraud labels are in the periods that have labels, so a time hardly changes their logits: by about 0.3.
 MAX_FRAUD_DEVIATION = 1.0
@@ -32,6 +34,8 @@ MAX_CATEGORY_COUNT = 128  # A column with more values is no week or month.
 NO_SUBSTITUTE, MAX_SUBSTITUTE = -1, 2**24  # A larger id is not exact in float32.
 
 LogitFunction = Callable[[Rows], Vector]
+
+_logger = logging.getLogger(__name__)
 
 
 def apply_input_limits(rows: Rows, parameters: Arrays) -> Rows:
@@ -70,6 +74,15 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
     }
     if 0 < trusted.label.sum() < len(trusted):
         blocks = _fix_columns(blocks, np.flatnonzero(is_suspect).tolist(), train, trusted, compute_logits)
+    is_constant = np.append(
+        blocks[RANGE_LIMITS][: len(is_suspect)] == -NO_LIMIT, blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE
+    )
+    for name in compress(bank.train.schema.feature_columns, is_constant):
+        _logger.warning(
+            "warning: the scores ignore the column %r, because the trusted rows are far more likely without "
+            "it. If it reflects late labels, declare `time` and `label_delay_days`.",
+            name,
+        )
     is_needed = {
         RANGE_LIMITS: (blocks[RANGE_LIMITS][: len(is_suspect)] < NO_LIMIT).any(),
         CATEGORY_SUBSTITUTES: (blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE).any(),
@@ -102,10 +115,9 @@ def _fix_columns(
     ]
     others, log_likelihood = [index for index in others if index not in suspects], measure_likelihood(blocks)
     while others or suspects:
-        options = [([index], MIN_GAIN) for index in others]
         # Columns such as a day and a week can stand in for each other.
-        groups = [[index] for index in suspects] + [suspects] * (len(suspects) > 1)
-        options += [(group, MIN_SUSPECT_GAIN * len(group)) for group in groups]
+        groups = [[index] for index in (*others, *suspects)] + [suspects] * (len(suspects) > 1)
+        options = [(group, MIN_GAIN + MIN_FURTHER_GAIN * (len(group) - 1)) for group in groups]
         candidates = [_substitute_columns(blocks, indices, frauds) for indices, _ in options]
         likelihoods = np.array([measure_likelihood(candidate) for candidate in candidates])
         gains = likelihoods - log_likelihood - [cost for _, cost in options]

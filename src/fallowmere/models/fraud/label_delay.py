@@ -18,6 +18,9 @@ YOUNG_BIN_COUNT = 16
 MAX_LEGITIMATE_ROWS, MAX_STRATUM_ROWS = 50_000, 10_000
 PRIOR_LABEL_COUNT = 100  # The curve of all sources counts as this many labels of each.
 MIN_REPORTED_SHARE = 0.01
+# Every share has the error of the final rate, so the oldest bins are merged until they have this many labels,
+# or this share of all.
+MIN_FINAL_LABEL_COUNT, MAX_FINAL_LABEL_SHARE = 100, 1 / 3
 
 Floats = NDArray[np.float64]
 
@@ -45,8 +48,9 @@ def estimate_reporting_curves(cache: TableCache, delay_days: float) -> Reporting
     strata = np.split(ages, record_counts[record_counts > 0].cumsum()[:-1])
     counts = np.array([_count_ages(stratum, delay_days) for stratum in strata])
     # One label at a constant rate keeps the oldest bin from being empty.
-    pooled = (counts.sum(axis=0) + exposures) / (counts.sum() + 1)
-    rates = np.array([_fit_isotonic_rates(row + PRIOR_LABEL_COUNT * pooled, exposures) for row in counts])
+    pooled = _merge_oldest_bins(counts.sum(axis=0) + exposures, exposures) / (counts.sum() + 1)
+    merged = (_merge_oldest_bins(row, exposures) + PRIOR_LABEL_COUNT * pooled for row in counts)
+    rates = np.array([_fit_isotonic_rates(row, exposures) for row in merged])
     shares = (rates / rates[:, -1:]).clip(MIN_REPORTED_SHARE)
     return ReportingCurves(delay_days, shares, shares @ exposures)
 
@@ -57,6 +61,14 @@ def _find_bins(age_days: Vector, delay_days: float) -> NDArray[np.intp]:
 
 def _count_ages(age_days: Vector, delay_days: float) -> Floats:
     return np.bincount(_find_bins(age_days, delay_days), minlength=YOUNG_BIN_COUNT + 1).astype(np.float64)
+
+
+def _merge_oldest_bins(counts: Floats, exposures: Floats) -> Floats:
+    """Return `counts` with one rate in as many of the oldest bins as determine it."""
+    older_counts, older_exposures = (values[::-1].cumsum()[::-1] for values in (counts, exposures))
+    min_count = min(MIN_FINAL_LABEL_COUNT, MAX_FINAL_LABEL_SHARE * counts.sum())
+    start = np.flatnonzero((older_counts >= min_count) & (older_exposures > 0))[-1]
+    return np.append(counts[:start], older_counts[start] / older_exposures[start] * exposures[start:])
 
 
 def _fit_isotonic_rates(counts: Floats, exposures: Floats) -> Floats:
