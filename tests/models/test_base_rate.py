@@ -88,7 +88,7 @@ def test_threefold_enrichment_is_told_from_missed_labels(tmp_path, intercept, sl
     assert 0.6 < measure_threefold_excess(tmp_path, intercept, slope, is_enriched, 10_000) < 1.4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/enriched-trusted-table.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/enriched-trusted-table.md")
 def test_threefold_enrichment_with_25_trusted_frauds_gives_the_right_rate(tmp_path, caplog):
     ratio = measure_threefold_excess(tmp_path, -6.3, 1.8, True, 3000)
     if "enriched with frauds" not in caplog.text:

@@ -56,8 +56,9 @@ def write_banks(directory, banks, column_count, is_noisy, seed=0):
             )
 
 
-def train_consortium(directory, round_count, **settings):
-    simulator = Simulator(TrainingSettings(**settings), directory, directory.with_suffix(".cache"))
+def train_consortium(directory, round_count, is_masked=False, **settings):
+    cache_directory = directory.with_suffix(".cache")
+    simulator = Simulator(TrainingSettings(**settings), directory, cache_directory, is_masked=is_masked)
     for _ in range(round_count):
         simulator.run_round(simulator.bank_ids)
     return simulator
@@ -128,7 +129,9 @@ def test_bank_without_trusted_frauds_ranks_almost_as_well_as_the_true_model(simu
 
 def test_small_consortium_with_irrelevant_columns_keeps_its_quality_in_a_long_run(tmp_path):
     write_banks(tmp_path, dict.fromkeys(("first", "second", "third"), (-6, 1000)), 30, is_noisy=False)
-    rows, scores = score_test_rows(train_consortium(tmp_path, 80, head="global"), tmp_path, "first")
+    # The secret factors of three plain uploads can make the priors several times too weak.
+    simulator = train_consortium(tmp_path, 80, is_masked=True, head="global")
+    rows, scores = score_test_rows(simulator, tmp_path, "first")
     assert compute_precision(rows, scores) > 0.9 * compute_precision(rows, rows.numeric[:, 0])
 
 

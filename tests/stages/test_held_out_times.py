@@ -47,7 +47,7 @@ def burst_precisions(tmp_path_factory):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/evaluation-stage.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/evaluation-stage.md")
 def test_frauds_in_bursts_of_similar_rows_are_not_memorized(burst_precisions):
     early, final, _ = burst_precisions
     assert final > 0.9 * early

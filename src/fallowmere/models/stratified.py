@@ -268,11 +268,14 @@ def _replace_stopping_rows(records: Records) -> Records:
 
 @cache_per_bank
 def compute_secret_seed(bank: BankData) -> int:
-    """Return a number that stays the same while the bank's rows do, and that no server can derive."""
-    rows = bank.trusted.read(SECRET_ROW_COUNT)
-    if len(rows) < SECRET_ROW_COUNT // 2:
-        rows = bank.train.read(SECRET_ROW_COUNT)
-    return zlib.crc32(rows.numeric.tobytes() + rows.categorical.tobytes())
+    """Return a number that stays the same while the bank's rows do, and that no server can derive.
+
+    It reads unscaled values, because the last bits of scaled ones depend on the processor.
+    """
+    records = bank.trusted.cache.read_records(SECRET_ROW_COUNT)
+    if len(records) < SECRET_ROW_COUNT // 2:
+        records = bank.train.cache.read_records(SECRET_ROW_COUNT)
+    return zlib.crc32(records["numeric"].tobytes() + records["categorical"].tobytes())
 
 
 def score_logits(logits: Vector, labels: Vector) -> HeldOutScores:

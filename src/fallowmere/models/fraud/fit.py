@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -157,9 +158,12 @@ def fit_private(
     batches: Sequence[slice],
     point: Arrays,
     context: RoundContext,
-    max_iteration_count: int,
+    max_iteration_count: int | None,
 ) -> PrivateFit:
-    """Fit the private parameters on `batches` of `sample`, whose rows come first in `rows`."""
+    """Fit the private parameters on `batches` of `sample`, whose rows come first in `rows`.
+
+    Without `max_iteration_count`, the solver is `InnerProblem.find_mode`.
+    """
     logits, features = rows.compute_features(point, batches)
     weights = np.concatenate([sample.weights[batch] for batch in batches]) + np.float32(1e-9)
     feature_means = features[:-1] @ weights / (weights.sum() + np.float32(1e-30))
@@ -168,12 +172,17 @@ def fit_private(
     logits -= center.logit
     problem = create_inner_problem(sample, batches, logits, features, point)
     prior = create_prior(sample, context.offset_means)
-    parameters, information, likelihood = problem.fit(prior, prior.mean, max_iteration_count)
+    solve = (
+        partial(problem.fit, max_iteration_count=max_iteration_count)
+        if max_iteration_count
+        else problem.find_mode
+    )
+    parameters, information, likelihood = solve(prior, prior.mean)
     solutions = {OFFSETS: Solution(parameters, prior, information)}
     if context.head == "local":
         prior = prior.add_features(len(feature_means), context.head_precision)
         start = np.pad(parameters, (len(feature_means), 0))
-        parameters, information, likelihood = problem.fit(prior, start, max_iteration_count)
+        parameters, information, likelihood = solve(prior, start)
         solutions[HEAD] = Solution(parameters, prior, information)
         moments = information[: len(features), : len(features)]
     else:

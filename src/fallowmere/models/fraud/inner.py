@@ -5,6 +5,7 @@ The vector is [feature coefficients, bias, f_0, f_1..f_S, l_1..l_S]. With a glob
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -24,6 +25,8 @@ RATE_STEP = 0.03  # The size of a vote on the entry RATE_INDEX. Larger votes mak
 PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES = MISSED_SHIFT, 6.0
 MAX_LOGIT_CHANGE = 1.5  # The limit on one iteration's change of an intercept, and of the frauds' logits.
 TOLERANCE = 0.5  # The fit stops once an iteration is expected to lower the loss by less.
+MAX_SEARCH_ITERATIONS, MAX_HALVING_COUNT = 24, 4
+TRUSTING_SHIFT = 5.0  # With each l_s this far below its prior mean, nearly all fraud labels count as true.
 
 
 def initialize_offset_means() -> Vector:
@@ -54,6 +57,10 @@ class Prior:
         return Prior(
             np.pad(self.mean, (count, 0)), np.pad(self.precision, (count, 0), constant_values=precision)
         )
+
+    def compute_loss(self, parameters: Vector) -> float:
+        """Return the negative log-density, up to a constant."""
+        return float(self.precision @ np.square(parameters - self.mean)) / 2
 
     def compute_gradient(self, parameters: Vector) -> Vector:
         """Return the gradient of the negative log-density."""
@@ -98,17 +105,66 @@ class InnerProblem:
 
     def fit(self, prior: Prior, start: Vector, max_iteration_count: int) -> tuple[Vector, Matrix, Likelihood]:
         """Return the posterior mode, and the Fisher information and the likelihood before the last step."""
-        parameters, features = start, self.select_features(start)
-        masses = self.observations.weights * (1 - self.observations.indicators[0])
-        masses /= masses.sum() + np.float32(1e-9)
+        parameters = start
         for _ in range(max_iteration_count):
             likelihood = self.evaluate(parameters)
-            gradient = likelihood.compute_gradient(features) + prior.compute_gradient(parameters)
-            information = likelihood.compute_information(features)
-            step = prior.solve_step(information, gradient)
-            coefficients, intercepts = np.split(step, [len(features)])
-            change = max(np.sqrt(masses @ np.square(coefficients @ features)), np.abs(intercepts).max())
-            parameters = parameters - step * np.float32(MAX_LOGIT_CHANGE / max(change, MAX_LOGIT_CHANGE))
-            if gradient @ step / 2 < TOLERANCE:
+            step, gain, information = self._compute_step(prior, parameters, likelihood)
+            parameters = parameters - step
+            if gain < TOLERANCE:
                 break
         return parameters, information, likelihood
+
+    def find_mode(self, prior: Prior, start: Vector) -> tuple[Vector, Matrix, Likelihood]:
+        """Like `fit`, but every step lowers the loss, and there are enough of them to leave a plateau.
+
+        Where most fraud labels count as false, the loss is flat and may have a local minimum. Such a result
+        is compared with that from a start at which the labels are right.
+        """
+        loss, result = self._descend(prior, start)
+        source_count = len(self.observations.indicators) - 1
+        if not source_count or self._fraud_masses @ result[2].fraud_probabilities > 0.5:
+            return result
+        trusting_start = prior.mean.copy()
+        trusting_start[-source_count:] -= TRUSTING_SHIFT
+        other_loss, other = self._descend(prior, trusting_start)
+        return other if other_loss < loss else result
+
+    @cached_property
+    def _fraud_masses(self) -> Vector:
+        masses = self.observations.weights * (1 - self.observations.indicators[0])
+        shares: Vector = masses / (masses.sum() + np.float32(1e-9))
+        return shares
+
+    def _descend(self, prior: Prior, parameters: Vector) -> tuple[float, tuple[Vector, Matrix, Likelihood]]:
+        likelihood = self.evaluate(parameters)
+        loss = likelihood.compute_loss() + prior.compute_loss(parameters)
+        for _ in range(MAX_SEARCH_ITERATIONS):
+            step, gain, information = self._compute_step(prior, parameters, likelihood)
+            for halving_count in range(1 + MAX_HALVING_COUNT):
+                candidate = parameters - step / np.float32(2**halving_count)
+                candidate_likelihood = self.evaluate(candidate)
+                if (
+                    candidate_loss := candidate_likelihood.compute_loss() + prior.compute_loss(candidate)
+                ) < loss:
+                    break
+            else:
+                break
+            parameters, likelihood, loss = candidate, candidate_likelihood, candidate_loss
+            if gain < TOLERANCE:
+                break
+        return loss, (parameters, information, likelihood)
+
+    def _compute_step(
+        self, prior: Prior, parameters: Vector, likelihood: Likelihood
+    ) -> tuple[Vector, float, Matrix]:
+        """Return the limited Newton step, the expected gain of the whole one, and the Fisher information."""
+        features = self.select_features(parameters)
+        gradient = likelihood.compute_gradient(features) + prior.compute_gradient(parameters)
+        information = likelihood.compute_information(features)
+        step = prior.solve_step(information, gradient)
+        coefficients, intercepts = np.split(step, [len(features)])
+        change = max(
+            np.sqrt(self._fraud_masses @ np.square(coefficients @ features)), np.abs(intercepts).max()
+        )
+        limited_step = step * np.float32(MAX_LOGIT_CHANGE / max(change, MAX_LOGIT_CHANGE))
+        return limited_step, float(gradient @ step / 2), information

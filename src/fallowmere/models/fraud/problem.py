@@ -7,7 +7,12 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar, get_scalar
-from fallowmere.bilevel.default.objective import SECOND_REVISION, THIRD_REVISION, RoundContext
+from fallowmere.bilevel.default.objective import (
+    FOURTH_REVISION,
+    SECOND_REVISION,
+    THIRD_REVISION,
+    RoundContext,
+)
 from fallowmere.bilevel.problem import (
     CORRECTION,
     FLOOR_LOGIT,
@@ -42,7 +47,7 @@ if TYPE_CHECKING:  # These load the compiler, which only a mixture needs.
 
 # The fraud labels and the legitimate ones in the final fit of the private parameters.
 FINAL_ROW_COUNTS = {"local": (10_000, 50_000), "global": (2_500, 17_500)}
-FINAL_ITERATIONS = 8
+FINAL_ITERATIONS = 8  # Up to the fourth revision.
 MIN_FLOOR_LOGIT = -60.0
 # A bank whose training rows lack a label expects one fraud in its legitimate rows and this many more.
 PRIOR_LEGITIMATE_COUNT = 100
@@ -85,9 +90,8 @@ class FraudProblem(StratifiedProblem):
         rows = self.encode_rows(sample.rows, context, trees, is_training=True)
         # A member's private coefficients enter the mean logit divided by the number of members.
         context = replace(context, head_precision=self.network.member_count**2 * context.head_precision)
-        return rows, fit_private(
-            rows, sample, list_chunks(len(sample.rows)), point, context, FINAL_ITERATIONS
-        )
+        iteration_count = None if context.revision > FOURTH_REVISION else FINAL_ITERATIONS
+        return rows, fit_private(rows, sample, list_chunks(len(sample.rows)), point, context, iteration_count)
 
     def open_trees(
         self, point: Arrays, context: RoundContext, sample: NoisyRows, fit: PrivateFit
