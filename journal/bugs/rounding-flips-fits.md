@@ -16,12 +16,14 @@ Models of earlier revisions keep their solver.
 
 **What failed.** A second start at the prior's mean stayed in the wrong minimum in eight synthetic cases that the present start solves.
 
-**Tests that measured chance.** Two now measure what a bank gets by default, with the same data and limits.
+**Tests that measured chance.** Four now measure what a bank gets by default, with the same data and limits.
 
 | Test | Before | Now |
 | --- | --- | --- |
 | `test_trusted_rows_reveal_the_errors_of_the_source_of_most_frauds`, limit 2.4 | Cut off before the evaluation's correction: 2.2 to 4.1 in six runs | The delivered model of a masked run: 0.8 to 1.7 in five |
 | `test_small_consortium_with_irrelevant_columns_keeps_its_quality_in_a_long_run`, limit 0.9 | Plain: 0.88 with the new seed, whose factors count 5,000 labels as 18,700 | Masked: 0.95 to 0.99 in three |
+| `test_each_category_gets_its_share_of_the_frauds`, limit 0.5 | Plain, with an N about four times the masked one: 0.01, 0.1 and 0.75 | Masked: 0.85 to 0.95 in three |
+| `test_only_a_small_consortium_clears_all_but_its_large_effects` | A plain parent, whose largest effect ended just below the 0.5 that the test needs | A masked parent |
 
 No expected failure that trains a model on its labels is strict any more.
 

@@ -30,7 +30,8 @@ def test_each_category_gets_its_share_of_the_frauds(tmp_path, numeric, source_co
     directory = write_banks(
         tmp_path / "data", create_columns, row_counts, numeric=numeric, categorical=("merchant",)
     )
-    _, scores = score_test_rows(run_simulator(directory, 50, head=head), directory, "bank-0")
+    # The secret factors of three plain uploads can make the priors several times too weak.
+    _, scores = score_test_rows(run_simulator(directory, 50, is_masked=True, head=head), directory, "bank-0")
     merchants = read_test_column(directory, "merchant")
     ratios = np.bincount(merchants, scores) / np.bincount(merchants) / RATES
     assert 0.5 < np.median(ratios[::2]) < 2

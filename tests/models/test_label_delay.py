@@ -62,12 +62,10 @@ def compute_score_ratio(simulator, directory):
         ({"numeric": ("amount",), "categorical": ("campaign",)}, "global"),
     ],
 )
-def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, caplog, features, head):
+def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, features, head):
     directory = write_banks(tmp_path / "data", create_columns, (20_000, 3000, 3000), **features)
     simulator = run_simulator(directory, 40, head=head)
     assert 0.7 < compute_score_ratio(simulator, directory) < 1.4
-    if "categorical" in features:
-        assert "the scores ignore the column 'campaign'" in caplog.text
 
     export_model(simulator.get_model(), open_local_bank(directory), tmp_path / "export")
     export = load_export(tmp_path / "export")
@@ -202,6 +200,14 @@ def test_bounded_columns_are_kept_against_a_random_sample_of_trusted_rows(tmp_pa
             bank = BankData(directory / bank_id, schema, create_identity_scaling(schema), cache_directory)
             limits = fit_input_limits(bank, lambda rows: compute_logits(rows.numeric[:, : len(names)]))
             assert (limits[RANGE_LIMITS] > -NO_LIMIT).all()
+
+
+def test_constant_column_is_named(tmp_path, caplog):
+    directory = write_banks(tmp_path / "data", create_columns, (20_000, 3000, 5), numeric=("amount", "month"))
+    schema = load_schema(directory / "schema.json")
+    bank = BankData(directory / "bank-0", schema, create_identity_scaling(schema), tmp_path / "cache")
+    fit_input_limits(bank, lambda rows: 1.8 * rows.numeric[:, 0] - 4 * (rows.numeric[:, 1] > 1.2))
+    assert "the scores ignore the column 'month'" in caplog.text
 
 
 def create_rows(values):

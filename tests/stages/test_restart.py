@@ -31,7 +31,7 @@ def create_simulator(directory, seed, **arguments):
 
 @pytest.fixture(scope="module")
 def parent(tmp_path_factory):
-    simulator = create_simulator(tmp_path_factory.mktemp("parent") / "data", 0)
+    simulator = create_simulator(tmp_path_factory.mktemp("parent") / "data", 0, is_masked=True)
     finish_run(simulator)
     return simulator.server.export_model(simulator.state)
 
