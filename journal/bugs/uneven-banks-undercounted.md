@@ -6,7 +6,7 @@
 
 **Cause.** The census averaged the logarithms of the counts, and assumed that their deviation is 1.3. That number N sets the horizon, the priors and the trees' rounds.
 
-**Fix.** A masked upload also has the count itself, times a new secret factor with mean 1. N is at least half of the sum; with that deviation, the earlier estimate is 0.65 of it,
+**Fix.** A masked upload also has the count itself, times a new secret factor with mean 1. N is at least half of the sum, up to 8,000; with that deviation, the earlier estimate is 0.65 of it,
 so ordinary consortia keep the N on which the constants were tuned. Where the sum decides, small banks get less weight, and the tables' norm limit follows the large banks.
 Runs of earlier revisions keep their census.
 
@@ -17,12 +17,17 @@ Average precision of the network alone, in the simulator on seed 0:
 | The sum as N, and nothing else | 0.179 | 0.005, 0.004, 0.005 |
 | And less weight for small banks | 0.195 | 0.011, 0.017, 0.014 |
 | And the higher norm limit | 0.201 | 0.012, 0.020, 0.014 |
+| With the limits against a false count: the present code | 0.193 | 0.009, 0.013, 0.011 |
 | Control: all banks have 4% fraud | 0.204 | |
 
 **What failed.** The right count alone made the small banks worse than before (0.007 to 0.010, with trees). A bank's weight is the root of its drawn labels, so one label of a small bank
 counted 140 times as much as one of the large bank, and the longer run memorized them.
 
-**Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. One bank can raise N by up to 131,072.
+The first version believed any count. In `test_one_bank_with_huge_updates_in_every_round`, one faulty bank then lowered the others' average precision from 0.19 to 0.08. Now a round's
+impossible sum is ignored, the sum raises N to at most 8,000, and a bank with 100 fraud labels keeps its whole weight.
+
+**Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. In a consortium with an N below 8,000, a hostile bank can claim to be the large one.
+With updates at the norm limit, it then leaves 16 small banks an average precision of 0.13 after 30 rounds, instead of 0.18.
 
 **Open.** Plain uploads do not carry the count, because an aggregator could average its factor out.
 

@@ -15,11 +15,14 @@ SEGMENTS = {LOG_COUNT: Dense(1, 32, CENTRAL_LOG_COUNT), NEW_BANK: Dense(1, 32, 1
 LOG_FACTOR_DEVIATION = 1.7  # A bank multiplies its count by a secret log-normal factor.
 MEAN_TO_MEDIAN = 1.5  # (mean of sqrt(count))^2 over the median count, if log(count) has a deviation of 1.3.
 COUNT = "example_count"  # Uploads of runs up to the fourth revision lack this segment.
-MAX_COUNT = 2.0**18
-COUNT_SEGMENT = Dense(1, 32, MAX_COUNT)
+# A bank sends at most MAX_COUNT. A sum beyond MAX_SUM has an invalid upload, or banks that need no COUNT.
+MAX_COUNT, MAX_SUM = 2.0**15, 2.0**21
+COUNT_SEGMENT = Dense(1, 32, 2 * MAX_SUM)
 COUNT_FACTOR_DEVIATION = 0.6  # That of the trees' Hessians, whose sum also shows the number of frauds.
 # With that deviation of 1.3, the effective number is 0.65 of the sum. It is never taken for less than this.
 MIN_EFFECTIVE_SHARE = 0.5
+# A count cannot be verified, so the sum raises the effective number to at most this. More would gain little.
+MAX_RAISED_COUNT = 8000
 
 
 @dataclass(frozen=True)
@@ -48,7 +51,8 @@ class Census:
     @property
     def excess_count(self) -> float:
         """What a few large banks add to `bank_example_count`. It is 0 unless the banks are very uneven."""
-        return max(MIN_EFFECTIVE_SHARE * (self.mean_count or 0) - self.bank_example_count, 0.0)
+        count = min(MIN_EFFECTIVE_SHARE * (self.mean_count or 0), MAX_RAISED_COUNT / max(self.bank_count, 1))
+        return max(count - self.bank_example_count, 0.0)
 
     @property
     def lower_example_count(self) -> float:
@@ -72,7 +76,7 @@ def report_count(
 def report_summand(example_count: float, rng: np.random.Generator) -> Vector:
     """Return the segment COUNT of a masked upload: `example_count` times a new secret factor with mean 1."""
     factor = rng.lognormal(-(COUNT_FACTOR_DEVIATION**2) / 2, COUNT_FACTOR_DEVIATION)
-    return create_scalar(example_count * factor)
+    return create_scalar(min(example_count * factor, MAX_COUNT))
 
 
 def update_census(census: Census, sums: Arrays, contributor_count: int) -> Census:
@@ -84,8 +88,9 @@ def update_census(census: Census, sums: Arrays, contributor_count: int) -> Censu
     excess = get_scalar(sums, LOG_COUNT) + contributor_count * (CENTRAL_LOG_COUNT - census.mean_log_count)
     mean_count = None
     if COUNT in sums:
-        total = (census.mean_count or 0) * census.contribution_count + get_scalar(sums, COUNT)
-        mean_count = max(total / contribution_count, 0.0)
+        mean_count = census.mean_count or 0.0
+        if 0 < (total := get_scalar(sums, COUNT)) < MAX_SUM:
+            mean_count += (total - contributor_count * mean_count) / contribution_count
     return Census(
         bank_count=max(census.bank_count + max(new_count, 0), contributor_count),
         contribution_count=contribution_count,

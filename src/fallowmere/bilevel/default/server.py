@@ -61,6 +61,7 @@ AVERAGE_POWER = 8  # An iterate's weight in the moving average grows with about 
 PRECISION_STEP, OFFSET_STEP = 0.5, 0.7
 MAX_HEAD_PRECISION = 1e5
 EXTENSION_WARMUP_ROUNDS = 10
+MAX_FULL_WEIGHT_COUNT = 100  # A bank that claims a huge count cannot lower the weight of one with this many.
 
 
 @dataclass(frozen=True)
@@ -125,7 +126,7 @@ def compute_full_weight_count(settings: Settings, state: ServerState) -> float |
     """
     if state.census.mean_count is None:
         return None
-    return min(state.census.excess_count, settings.max_example_count)
+    return min(state.census.excess_count, settings.max_example_count, MAX_FULL_WEIGHT_COUNT)
 
 
 def compute_penalties(settings: Settings, state: ServerState, prior_factor: float) -> Vector:
