@@ -14,7 +14,7 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.members import MemberMap
 from fallowmere.models.fraud.network import Network
-from fallowmere.runs.parents import _widen_first_layer
+from fallowmere.training.added_columns import _widen_first_layer
 from fallowmere.training.job import create_learner
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
