@@ -10,3 +10,6 @@
 in the fork would miss a `.pth` file, as `pip install -e` writes.
 
 **Test.** `tests/client/test_following_policy.py::test_custom_model_that_is_installed_after_the_clients_start_is_exported`.
+
+**The same cause again.** A client that was started with a closed standard input gave its exports `sys.stdin = None`, and installed
+nothing. The fork now opens its own streams (`tests/client/test_export_server.py`).

@@ -75,6 +75,12 @@ def test_export_server(case):
     assert result.returncode == 0, result.stderr
 
 
+def test_program_has_its_streams_if_those_of_the_client_were_closed():
+    command = ["sh", "-c", '"$@" <&- >&-', "sh", sys.executable, "-c", PROGRAM, "results"]
+    result = subprocess.run(command, stderr=subprocess.PIPE, text=True, timeout=60)
+    assert result.returncode == 0, result.stderr
+
+
 async def test_following_client_starts_no_interpreter_for_an_export(tmp_path, monkeypatch):
     # Every interpreter that the deployment starts records its arguments.
     (tmp_path / "sitecustomize.py").write_text(

@@ -106,6 +106,8 @@ def _supervise_program(
         os.close(status)
         os.dup2(stdin, 0)
         os.dup2(stdout, 1)
+        # A client that began with a closed descriptor has None for its stream.
+        sys.stdin, sys.stdout = os.fdopen(0, closefd=False), os.fdopen(1, "w", closefd=False)
         exit_code = run_program()
         sys.stdout.flush()
         return exit_code
