@@ -13,11 +13,13 @@ from pyarrow import csv
 from fallowmere.api import InputError, load_scorer
 from fallowmere.client.storage import read_progress
 from fallowmere.events import read_events
+from fallowmere.protocol.settings import RoundSettings
 from fallowmere.serving.export import read_export
+from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.tensor_files import read_tensor_file
 from tests.client.following import ROUND_COUNT, ROWS, create_bank_table, start_following
 from tests.support.deployment import run_command
-from tests.support.tables import write_bank
+from tests.support.tables import SCHEMA, write_bank
 
 
 async def test_banks_follow_versions_and_a_rollback_restores_their_scores(tmp_path):
@@ -179,3 +181,26 @@ async def test_each_version_has_the_threshold_for_the_banks_alert_rate(tmp_path)
         third = scorer.score_rows(rows)
         np.testing.assert_array_equal(third.scores, second.scores)
         assert third.alerts.sum() == 200
+
+
+async def test_export_gives_the_current_version_of_a_run_that_has_a_later_one(tmp_path):
+    async with start_following(tmp_path, ("bank-a",)) as deployment:
+        await deployment.wait_for_version(1)
+        for name in deployment.server_roles:
+            await deployment.stop_process(name)
+        await deployment.provision(
+            schema=SCHEMA,
+            banks=deployment.banks,
+            training=TrainingSettings(local_steps=1),
+            rounds=RoundSettings(count=2 * ROUND_COUNT, quorum=1),
+        )
+        deployment.start_servers()
+        await deployment.wait_for_version(2)
+        await deployment.call_service("roll_back_model")
+        await deployment.wait_for_version(1)
+        arguments = "--data", deployment.get_data_directory("bank-a"), "--output", tmp_path / "export"
+        exit_code, output = await run_command("export", deployment.get_bundle("bank-a"), *arguments)
+        assert (exit_code, f"Exported round {ROUND_COUNT} " in output) == (0, True), output
+        np.testing.assert_array_equal(
+            load_scorer(tmp_path / "export").score_rows(ROWS).scores, deployment.score_rows("bank-a").scores
+        )

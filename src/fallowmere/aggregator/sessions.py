@@ -233,8 +233,8 @@ class _Connection:
         await self._server.revocations.wait_until_current(None)
         if self._peer.serial in self._server.revocations:
             raise RefusalError(Reason.CERTIFICATE_REVOKED, f"the certificate of {self._peer.name} is revoked")
-        if isinstance(first_request, messages.ModelRequest):
-            return await self._answer_model_request(first_request.run)
+        if isinstance(first_request, messages.ModelRequest | messages.BlobRequest):
+            return await self._answer_model_request(first_request)
         if not isinstance(first_request, messages.Join):
             raise RefusalError(Reason.MALFORMED, f"{type(first_request).__name__} was sent before Join")
         session = self._open_session(first_request)
@@ -277,14 +277,20 @@ class _Connection:
                 case messages.Join() | messages.ModelRequest():
                     raise RefusalError(Reason.MALFORMED, "the bank has already joined on this connection")
 
-    async def _answer_model_request(self, run: str) -> None:
-        if head := await self._fetch_head(run):
+    async def _answer_model_request(
+        self, first_request: messages.ModelRequest | messages.BlobRequest
+    ) -> None:
+        if isinstance(first_request, messages.BlobRequest):
+            self._notices.add_tasks([first_request])
+        elif head := await self._fetch_head(run := first_request.run):
             self._notices.add_tasks([actions.answer_model_request(run, head)])
         else:
             unavailable = messages.RunUnavailable(run, f"the coordinators list no run {run}")
             self._notices.add_tasks([messages.CatalogUpdate(self._state.core.catalog), unavailable])
         request = await self._reader.receive_request()
-        raise RefusalError(Reason.MALFORMED, f"{type(request).__name__} was sent after ModelRequest")
+        raise RefusalError(
+            Reason.MALFORMED, f"{type(request).__name__} was sent after {type(first_request).__name__}"
+        )
 
     async def _fetch_head(self, run: str) -> CommitRecord | None:
         # The leader's answer proves that this aggregator's head and its catalog are not old ones.

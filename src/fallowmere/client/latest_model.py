@@ -1,9 +1,11 @@
-"""Gives a bank the latest committed model, whether or not the run has ended or its client is running."""
+"""Gives a bank a committed model, whether or not the run has ended or its client is running."""
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from fallowmere.checked_files import DamagedFileError, read_with_digest_file
@@ -17,11 +19,19 @@ from fallowmere.client.storage import MODEL_FILE_NAME
 from fallowmere.codec.container import ContainerError
 from fallowmere.config import NodeConfig, ServerConfig
 from fallowmere.errors import FallowmereError, InputError
-from fallowmere.hashing import Buffer
-from fallowmere.protocol.bank_messages import CatalogUpdate, Finished, ModelRequest, Prefetch, RunUnavailable
+from fallowmere.hashing import Buffer, compute_digest
+from fallowmere.protocol.bank_messages import (
+    BlobAnswer,
+    BlobRequest,
+    CatalogUpdate,
+    Finished,
+    ModelRequest,
+    Prefetch,
+    RunUnavailable,
+)
 from fallowmere.protocol.participant import Progress
 from fallowmere.protocol.refusals import ProtocolViolationError
-from fallowmere.runs.catalog import decode_catalog
+from fallowmere.runs.catalog import CatalogVersion, decode_catalog
 from fallowmere.runs.migration import describe_model_differences
 from fallowmere.training.blobs import SharedModel, read_model_blob, read_model_header
 from fallowmere.training.origin import ModelOrigin
@@ -68,6 +78,24 @@ def load_latest_model(run: BankRun, round_number: int | None = None) -> SharedMo
             error,
         )
     return _read_model(blob, read_model_origin(run.directory, blob))
+
+
+def load_version_model(run: BankRun, version: CatalogVersion) -> SharedModel:
+    """Return the model of `version`, whose `run` may have later rounds. It is downloaded if need be."""
+    origin = ModelOrigin(run.id, run.spec.name, run.spec.parent_digest, version.time)
+    with suppress(DamagedFileError):
+        blob = _read_stored_model(run.directory / MODEL_FILE_NAME)
+        if blob and compute_digest(blob) == version.model_digest:
+            return _read_model(blob, origin)
+
+    async def request_model(channel: Channel) -> SharedModel:
+        await channel.send_request(BlobRequest(version.model_digest))
+        notice, blobs = await channel.receive_notice()
+        if isinstance(notice, BlobAnswer) and notice.error is not None:
+            raise FallowmereError(f"version {version.number} is not available: {notice.error!r}")
+        return _read_model(get_signed_blob(blobs, version.model_digest), origin)
+
+    return asyncio.run(_query_aggregator(run, request_model, FETCH_TIMEOUT_SECONDS))
 
 
 def _read_model(blob: Buffer, origin: ModelOrigin | None) -> SharedModel:
@@ -117,6 +145,12 @@ async def _check_reachable(node: NodeConfig) -> None:
 
 
 async def _fetch_model(run: BankRun, progress: Progress, timeout_seconds: float) -> SharedModel:
+    return await _query_aggregator(run, partial(_request_model, run, progress), timeout_seconds)
+
+
+async def _query_aggregator(
+    run: BankRun, request_model: Callable[[Channel], Awaitable[SharedModel]], timeout_seconds: float
+) -> SharedModel:
     run.check_approval(is_scoring_only=True)
     node, policy = run.node, run.node.run.get_policy()
     deadline = asyncio.get_running_loop().time() + timeout_seconds
@@ -132,7 +166,7 @@ async def _fetch_model(run: BankRun, progress: Progress, timeout_seconds: float)
                         f"within {timeout_seconds:g} seconds"
                     ) from None
                 try:
-                    return await _request_model(run, progress, channel)
+                    return await request_model(channel)
                 except CHANNEL_ERRORS as error:
                     channel.fail(error)
 

@@ -12,13 +12,14 @@ from fallowmere.client.bank_run import (
     require_run,
 )
 from fallowmere.client.follower_state import read_follower_state
-from fallowmere.client.latest_model import load_latest_model
+from fallowmere.client.latest_model import load_latest_model, load_version_model
 from fallowmere.client.own_run import decrypt_bank_model
 from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, NODE_FILE_NAME, NodeConfig, load_node, load_run
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import find_category_key
 from fallowmere.provisioning.provision import get_bundle_directory
+from fallowmere.runs.catalog import CatalogVersion
 from fallowmere.serving.checkpoints import read_committed_model
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.blobs import SharedModel
@@ -84,8 +85,12 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
         raise InputError(f"{description}; only banks and coordinators store models")
     if node.data_directory is None:
         raise InputError(f"{description}, and names no data: pass --data")
-    run = _find_bank_run(node, location.run_id)
-    model = decrypt_bank_model(node, load_latest_model(run, location.round_number))
+    version = _find_current_version(node) if location.run_id is None else None
+    run = _find_bank_run(node, version.run if version else location.run_id)
+    if version and location.round_number in (None, version.round):
+        model = decrypt_bank_model(node, load_version_model(run, version))
+    else:
+        model = decrypt_bank_model(node, load_latest_model(run, location.round_number))
     if location.round_number not in (None, model.header.round):
         raise InputError(
             f"a bank has only the latest round, {model.header.round}, not round {location.round_number}"
@@ -94,20 +99,17 @@ def _load_from_node(node: NodeConfig, location: ModelLocation) -> tuple[SharedMo
 
 
 def _find_bank_run(node: NodeConfig, run_id: str | None) -> BankRun:
-    """Return the run `run_id`, by default `_find_current_run`. The bank must have approved its model."""
-    run_id = _find_current_run(node) if run_id is None else run_id
+    """Return the run `run_id`, by default that of the bundle. The bank must have approved its model."""
     run = get_provisioned_run(node) if run_id is None else require_run(node, run_id)
     if not run.is_provisioned:
         run.check_approval(is_scoring_only=True)
     return run
 
 
-def _find_current_run(node: NodeConfig) -> str | None:
-    """Return the run of the current version of the bundle's model, if a following client has seen one."""
+def _find_current_version(node: NodeConfig) -> CatalogVersion | None:
+    """Return the current version of the bundle's model, if a following client has seen one."""
     state, spec = read_follower_state(node.state_directory), node.run.get_spec()
     # After a start over, the state directory may still be that of the earlier deployment.
     if not (state and state.catalog and state.catalog.find_run(spec.id)):
         return None
-    return next(
-        (model.current_version.run for model in state.catalog.models if model.name == spec.name), None
-    )
+    return next((model.current_version for model in state.catalog.models if model.name == spec.name), None)
