@@ -8,12 +8,13 @@ from numpy.typing import NDArray
 
 # The rows of one day span a little less than that.
 _MIN_DAY_COUNT = 0.9
-# Random arrivals leave a gap of this many mean intervals with a probability of 2e-9.
-_GAP_INTERVAL_COUNT = 20
-# A period with this many times fewer rows than that of the median row holds wrong times.
+# A first or last date with this many times fewer rows than that of the median row holds wrong times.
 _OUTLIER_RATIO = 20
-# Weekends and holidays count as days. A longer time without rows does not.
-_MAX_COUNTED_GAP_DAYS = 7
+# The rows are divided into this many blocks in order of time. The median block gives their usual rate.
+_BLOCK_COUNT = 9
+# A span that is longer than the usual rate explains has holes or wrong times. Weekends give 1.4.
+_MAX_SPAN_RATIO = 1.5
+_MAX_DAYS_PER_DATE = 31
 
 
 def count_covered_days(day_batches: Iterable[NDArray[np.float64]]) -> float | None:
@@ -26,19 +27,29 @@ def count_covered_days(day_batches: Iterable[NDArray[np.float64]]) -> float | No
     dates = table["date"].to_numpy()
     firsts, lasts, row_counts = (table[f"{name}_{function}"].to_numpy() for name, function in aggregations)
 
-    lower, upper = np.quantile(dates, [0.25, 0.75], weights=row_counts, method="inverted_cdf")
-    max_gap = max(1, _GAP_INTERVAL_COUNT * 2 * (upper - lower) / row_counts.sum())
-    periods = np.cumsum(np.diff(dates, prepend=dates[0]) > max_gap)
-    period_sizes = np.bincount(periods, row_counts)[periods]
-    median_size = np.quantile(period_sizes, 0.5, weights=row_counts, method="inverted_cdf")
-    is_kept = period_sizes * _OUTLIER_RATIO >= median_size
-    dates, firsts, lasts = dates[is_kept], firsts[is_kept], lasts[is_kept]
+    median_count = np.quantile(row_counts, 0.5, weights=row_counts, method="inverted_cdf")
+    indices = np.flatnonzero(row_counts * _OUTLIER_RATIO >= median_count)
+    kept = slice(indices[0], indices[-1] + 1)
+    dates, firsts, lasts, row_counts = dates[kept], firsts[kept], lasts[kept], row_counts[kept]
 
-    # A date stands for its whole day.
-    lasts = lasts + np.array_equal(lasts, dates)
-    gaps = firsts[1:] - lasts[:-1]
-    day_count = float(lasts[-1] - firsts[0] - gaps[gaps > max(max_gap, _MAX_COUNTED_GAP_DAYS)].sum())
+    # A date stands for its whole day, or for the week or month until the next one.
+    has_only_dates = np.array_equal(lasts, dates)
+    days_per_date = np.median(np.diff(dates)) if has_only_dates and len(dates) > 2 else 1
+    days_per_date = min(days_per_date, _MAX_DAYS_PER_DATE)
+    span = float(lasts[-1] - firsts[0] + has_only_dates * days_per_date)
+    usual_day_count = _estimate_usual_day_count(dates, row_counts, days_per_date)
+    day_count = span if span <= _MAX_SPAN_RATIO * usual_day_count else usual_day_count
     return day_count if day_count >= _MIN_DAY_COUNT else None
+
+
+def _estimate_usual_day_count(
+    dates: NDArray[np.float64], row_counts: NDArray[np.int64], days_per_date: float
+) -> float:
+    """Return the days that all rows would take at the rate of the median block."""
+    totals = np.cumsum(row_counts)
+    ranks, times = np.stack([totals - row_counts, totals], 1), np.stack([dates, dates + days_per_date], 1)
+    bounds = np.interp(np.linspace(0, totals[-1], _BLOCK_COUNT + 1), ranks.ravel(), times.ravel())
+    return _BLOCK_COUNT * float(np.median(np.diff(bounds)))
 
 
 def _summarize_days(days: NDArray[np.float64]) -> pa.Table:
