@@ -17,6 +17,8 @@ judged by the same rule as the described one (`stalled_runs`). The rounds are ca
 has no limit, where it had that of the bundle's run. The plot and the table use the rule
 of the text, 20 scored frauds.
 
+**What failed.** A second tester found that the first version called the finished first run stalled, since the leader goes on reporting it.
+
 **Cost.** A script that stops a finished deployment's servers must call `status` before, not after. Four tests asserted the old answer
 and now assert the new one.
 

@@ -7,7 +7,7 @@ from fallowmere.monitoring.history import History, RoundPoint
 from fallowmere.monitoring.observation import RunResult
 from fallowmere.monitoring.page import render_page
 from fallowmere.monitoring.plots import draw_plots
-from fallowmere.protocol.status import Participation
+from fallowmere.protocol.status import Participation, Phase
 from fallowmere.training.quality import BankQuality
 from tests.monitoring.observations import (
     DEAD_SERVERS,
@@ -85,7 +85,8 @@ async def test_round_times_are_legible_after_a_long_wait_or_a_clock_step(times, 
 
 async def test_stalled_run_shows_beside_one_that_trains(page):
     stalled = create_stalled_observation().leader
-    other_leaders = {"stalled-run": stalled, "healthy-run": create_leader()}
+    finished = create_leader(phase=Phase.FINISHED, round_seconds=3600)
+    other_leaders = {"stalled-run": stalled, "healthy-run": create_leader(), "finished-run": finished}
     await open_page(page, create_observation(create_leader(), other_leaders=other_leaders))
     await expect(page.get_by_label("Stalled runs")).to_have_text(
         "Run stalled-run: Stalled for 1 min 35 s: too few banks."

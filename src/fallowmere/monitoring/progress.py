@@ -79,6 +79,9 @@ def find_stalled_runs(observation: Observation) -> dict[str, str]:
         if run_id != observation.run_id
     }
     for run_id, leader in observation.other_leaders.items():
+        # The leader goes on reporting the provisioned run after its end.
+        if leader.phase is Phase.FINISHED:
+            continue
         other = Observation(
             run=observation.run,
             time=observation.time,
