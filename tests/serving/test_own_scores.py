@@ -116,3 +116,15 @@ def test_repeated_ids_in_the_order_of_the_rows_are_paired_by_position(read_score
 def test_row_numbers_with_another_start_and_one_changed_id_are_in_order(read_scores):
     columns = {"index": POSITIONS, "Txn Ref": IDS}, {"index": POSITIONS + 1, "other_ref": [*IDS[:-1], 5]}
     np.testing.assert_array_equal(read_scores(*columns, order=POSITIONS), SCORES)
+
+
+@pytest.mark.parametrize(
+    ("row_columns", "score_columns"),
+    [
+        ({"beleg": 1 + POSITIONS + POSITIONS // 20}, {"index": POSITIONS}),
+        ({"index": POSITIONS}, {"rank": ORDER + 1}),
+        ({"beleg": IDS}, {"": POSITIONS}),
+    ],
+)
+def test_positions_and_ranks_beside_the_scores_are_no_reordered_ids(read_scores, row_columns, score_columns):
+    np.testing.assert_array_equal(read_scores(row_columns, score_columns, order=POSITIONS), SCORES)

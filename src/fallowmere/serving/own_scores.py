@@ -211,7 +211,7 @@ class _Pairing:
 
     def _list_score_names(self, score_name: str) -> list[str]:
         files = (TableFile(self.scores, path, [score_name]) for path, *_ in self.scores.files)
-        return sorted({name for file in files for name in file.available_names})
+        return sorted({name for file in files for name in file.available_names if name})
 
     def _list_shared_names(self, score_name: str) -> list[str]:
         names = set(map(normalize_column_name, self._list_score_names(score_name)))
@@ -248,6 +248,13 @@ def _is_mostly_distinct(values: pa.Array) -> bool:
     return len(values) < 2 * len(values.unique())
 
 
+def _are_row_numbers(values: pa.Array) -> bool:
+    """Return whether `values` may be positions or ranks, of which any two columns have most in common."""
+    with suppress(pa.ArrowInvalid):
+        return bool(pc.max(values.cast(pa.float64())).as_py() < 2 * len(values))
+    return False
+
+
 def _is_reordered(first: pa.Array, second: pa.Array) -> bool:
     """Return whether the columns have the same values in another order. A few ids may differ."""
     first, second = pc.ascii_lower(first), pc.ascii_lower(second)
@@ -255,12 +262,8 @@ def _is_reordered(first: pa.Array, second: pa.Array) -> bool:
         return False
     if first.sort().equals(second.sort()):
         return True
-    if not _is_mostly_distinct(first):
+    if not _is_mostly_distinct(first) or _are_row_numbers(first) or _are_row_numbers(second):
         return False
-    # Row numbers that begin at 0 in one table and at 1 in the other are in order.
-    with suppress(pa.ArrowInvalid):
-        if len(pc.subtract(first.cast(pa.int64()), second.cast(pa.int64())).unique()) == 1:
-            return False
     is_shared = pc.is_in(first, second)
     moved_count = pc.and_(is_shared, pc.not_equal(first, second)).true_count
     return bool(moved_count > is_shared.false_count + pc.is_in(second, first).false_count)
