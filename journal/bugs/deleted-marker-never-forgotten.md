@@ -11,5 +11,8 @@ until it was restarted, without a warning.
 tables of writers that delete their marker first. A run that begins on earlier rows because a table is incomplete now logs `index_failed`
 and a warning, whatever the cause.
 
+**What failed.** With time as the only condition, a second tester's client adopted the 300 rows of an extract that had deleted its marker and
+died. A table at the same path that has shrunk by over a tenth, and is no Parquet file with its footer, now stays incomplete.
+
 **Tests.** `tests/data/test_watcher.py::test_deleted_marker_is_forgotten_once_the_table_has_stayed_unchanged`,
 `tests/data/test_indexer.py::test_run_that_begins_on_earlier_rows_says_why`.

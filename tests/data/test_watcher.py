@@ -125,6 +125,18 @@ def test_deleted_marker_is_forgotten_once_the_table_has_stayed_unchanged(path, c
     assert read_complete_table(table_watcher, count_rows) == 40
 
 
+def test_table_that_has_lost_its_marker_and_most_rows_stays_incomplete(path, clock):
+    append_bytes(path, b"".join(PARTS))
+    touch_marker(marker_path := path.with_suffix(".complete"))
+    table_watcher = watch_bank_table(path.parent, "test")
+    assert read_complete_table(table_watcher, count_rows) == 40
+    marker_path.unlink()
+    path.write_bytes(START)
+    for _ in range(3):
+        with pytest.raises(TableChangedError, match="was not touched or deleted"):
+            read_complete_table(table_watcher, count_rows)
+
+
 @pytest.mark.parametrize("is_presumed_complete", [False, True])
 def test_writer_that_has_the_file_open_is_awaited(path, clock, caplog, is_presumed_complete):
     with path.open("ab") as file, path.open("rb"):

@@ -25,6 +25,8 @@ QUIET_SECONDS = 5.0
 FALLBACK_SECONDS = 60.0
 TIMEOUT_SECONDS = 150.0
 MAX_READ_COUNT = 3
+# A table that has lost its marker and shrunk below this share of its bytes is a failed extract.
+_MIN_SIZE_SHARE = 0.9
 _MIN_POLL_SECONDS = 0.1
 # Listing a table of thousands of files takes at most this share of a wait.
 _MAX_POLL_SHARE = 0.1
@@ -55,6 +57,7 @@ class TableWatcher:
         self._is_presumed_complete = is_presumed_complete
         self.cause, self.is_being_written = "", False
         self._state: TableSnapshot | InputError | None = None
+        self._complete_state: TableSnapshot | None = None
         self._is_complete = self._has_changed = self._had_marker = False
         self._changed_at, self._quiet_seconds = 0.0, QUIET_SECONDS
         self._first_seen_times: dict[FileVersion, float] = {}
@@ -101,12 +104,11 @@ class TableWatcher:
             raise state
         self._is_complete = self._is_complete or self._is_known(state)
         if self._is_complete:
+            self._complete_state = state
             return state
         marker_path = completion.get_marker_path(state.path)
         lead_ns = completion.find_marker_lead(state, marker_path)
-        # A deleted marker shows a writer for as long as any reader waits for one.
-        is_recent = time.monotonic() - self._changed_at < TIMEOUT_SECONDS + QUIET_SECONDS
-        self._had_marker = lead_ns is not None or (self._had_marker and is_recent)
+        self._had_marker = lead_ns is not None or (self._had_marker and not self._has_dropped_marker(state))
         if self._had_marker and (lead_ns is None or lead_ns < 0 or not state.files):
             self.is_being_written = True
             self.cause = (
@@ -116,8 +118,19 @@ class TableWatcher:
         # Equal times do not tell whether the marker was touched before or after the write.
         self._is_complete = bool(lead_ns) or self._check_unmarked_table(state)
         if self._is_complete:
+            self._complete_state = state
             return state
         return self._select_complete_files(state) if can_omit_files else None
+
+    def _has_dropped_marker(self, snapshot: TableSnapshot) -> bool:
+        """Return whether the writer no longer uses its deleted marker, and has not paused or failed."""
+        if time.monotonic() - self._changed_at < TIMEOUT_SECONDS + QUIET_SECONDS:
+            return False
+        earlier = self._complete_state
+        if earlier is None or earlier.path != snapshot.path or completion.has_final_footer(snapshot):
+            return True
+        size, earlier_size = (sum(file.size for file in item.files) for item in (snapshot, earlier))
+        return size >= _MIN_SIZE_SHARE * earlier_size
 
     def _check_unmarked_table(self, snapshot: TableSnapshot) -> bool:
         if not self._has_changed and completion.has_final_footer(snapshot):
