@@ -195,10 +195,10 @@ def test_deleting_the_lines_of_an_approval_withdraws_it(tmp_path):
 def test_approval_stores_only_what_it_prints(tmp_path):
     node = provision_bank(tmp_path)
     spec = replace(SPEC, rounds=RoundSettings(cohort_size=2, quorum=1))
-    assert approve_run(node, spec) == ["its cohort_size is 2, and min_bank_count is 3"]
+    assert approve_run(node, spec) == ["its cohort_size is 2 and its quorum 1, and min_bank_count is 3"]
     append_settings(node, "[approval]\nmax_local_steps = 1\n")
     policy = Approvals(node).get_policy(spec.id, spec.name)
-    assert (policy.min_bank_count, policy.max_local_steps) == (2, 1)
+    assert (policy.min_bank_count, policy.max_local_steps) == (1, 1)
 
 
 @pytest.mark.parametrize(

@@ -78,7 +78,10 @@ class ApprovalPolicy(Exemption, frozen=True, kw_only=True):
             if name not in self.unmasked_stages
         ]
         if (bank_count := spec.rounds.cohort_size) and bank_count < (self.min_bank_count or 1):
-            objections.append(f"its cohort_size is {bank_count}, and min_bank_count is {self.min_bank_count}")
+            quorum = f" and its quorum {spec.rounds.quorum}" if spec.rounds.quorum else ""
+            objections.append(
+                f"its cohort_size is {bank_count}{quorum}, and min_bank_count is {self.min_bank_count}"
+            )
         if (step_count := spec.training.local_step_count) > self.max_local_steps:
             objections.append(
                 f"it takes {step_count} local steps, and max_local_steps is {self.max_local_steps}"
@@ -107,7 +110,7 @@ class ApprovalPolicy(Exemption, frozen=True, kw_only=True):
             columns={role: columns for role, columns in new_columns.items() if columns},
             models=frozenset({spec.training.model}) - self.models,
             unmasked_stages=frozenset(list_unmasked_stages(spec)) - self.unmasked_stages,
-            min_bank_count=bank_count if is_small else None,
+            min_bank_count=(spec.rounds.quorum or bank_count) if is_small else None,
             max_local_steps=step_count if step_count > self.max_local_steps else 0,
         )
 
