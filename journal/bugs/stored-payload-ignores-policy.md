@@ -8,6 +8,8 @@
 
 **Fix.** The same function now precedes each upload of a stored payload. The bank declines while that payload is forbidden, and computes another if the round has a new secret.
 
+An empty `pinned-keys.toml`, or a broken link to one, also pinned nothing without a word. Both are now an error (`test_empty_or_unreadable_pins_are_an_error`).
+
 **Rejected.** Replacing a forbidden payload at once would be faster, but an aggregator may still hold it, and a bank has one payload for a round.
 
 **Cost.** If the quorum needs that bank, the round waits until the payload is stale: three timeouts by default.

@@ -134,6 +134,15 @@ def test_pinned_keys_admit_no_other_key(directory):
         read_pinned_keys(bundle)
 
 
+def test_empty_or_unreadable_pins_are_an_error(tmp_path):
+    (path := tmp_path / PINNED_KEYS_FILE_NAME).symlink_to(tmp_path / "target.toml")
+    with pytest.raises(InputError, match=PINNED_KEYS_FILE_NAME):
+        read_pinned_keys(tmp_path)
+    path.write_text("# c1 = ...")
+    with pytest.raises(InputError, match="has no key"):
+        read_pinned_keys(tmp_path)
+
+
 def test_holder_accepts_only_the_key_of_the_bank_that_the_envelope_names(directory):
     context = verify_holders(directory, announce_keys(directory, NAMES))
     encoded = create_envelope(directory, context)

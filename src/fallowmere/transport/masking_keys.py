@@ -62,13 +62,21 @@ def load_bank_key(credentials: Credentials) -> NodeKey[Ed25519PrivateKey]:
 
 
 def read_pinned_keys(bundle_directory: Path) -> dict[str, bytes]:
-    """Return the public masking keys in the bundle's optional `pinned-keys.toml`, by name."""
+    """Return the public masking keys in the bundle's optional `pinned-keys.toml`, by name.
+
+    Raises:
+        InputError: The file exists but pins nothing, which would silently admit every key.
+    """
     path = bundle_directory / PINNED_KEYS_FILE_NAME
+    if not (path.exists() or path.is_symlink()):
+        return {}
     keys = {}
-    for name, text in (read_toml(path) if path.exists() else {}).items():
+    for name, text in read_toml(path).items():
         if not (isinstance(text, str) and re.fullmatch(f"[0-9a-fA-F]{{{2 * KEY_SIZE}}}", text)):
             raise InputError(f"{path}: {name} is {text!r}, expected {2 * KEY_SIZE} hexadecimal digits")
         keys[name] = bytes.fromhex(text)
+    if not keys:
+        raise InputError(f"{path} has no key; add the keys to pin, or delete the file")
     return keys
 
 
