@@ -11,7 +11,8 @@ announced its key. After such a round, two evaluation sums could differ in one b
 already drop stale payloads, so they needed only the new keys, which come with the directive and the proof. The leader ignores the evidence of stale payloads, which it would otherwise reject.
 
 A round with a seal cannot keep its number, because its masks may have been released. Nor can one whose layout must change, which is part of the committed state. These still commit an empty record.
-The state counts them, the stages never see them, and `rounds.count` excludes them. The record names the banks of the evaluation sums that the next one must not nearly repeat.
+The state counts them, the stages never see them, and `rounds.count` excludes them. The record names the banks of the sums that the next one must not nearly repeat.
+That covers every stage but training: a seal of round 1 that is abandoned for one revoked bank would otherwise differ from the next in that bank's histograms.
 
 **Not done.** A reboot between a seal and its commit still leaves such a record. Completing that seal would need each holder to store that it has released it, which is one more fsync in every round.
 The limit of 1,000 rounds for a run without `rounds.count` includes these records.

@@ -80,7 +80,7 @@ def test_rounds_without_a_sum_count_towards_nothing(create_masked):
             if index in skipped_indices:
                 metrics = simulator.commit_sum(add_uploads(simulator, ()))
                 assert not is_final_round(17, simulator.state.round, metrics)
-                assert (REPEATED_SUM_METRIC in metrics) == (index >= 13)
+                assert (REPEATED_SUM_METRIC in metrics) == (index == 0 or index >= 13)
             steps.append((type(simulator.state.stage), getattr(simulator.state.stage, "steps", ())))
             metrics = simulator.run_round(simulator.bank_ids[:3])
             assert is_final_round(17, simulator.state.round, metrics) == (index == 16)

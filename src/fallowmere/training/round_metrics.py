@@ -4,7 +4,13 @@ from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.protocol.settings import CONVERGED_METRIC, NEXT_MODEL_COUNT_METRIC
 from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC
-from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, EvaluationState, StageState, TreeState
+from fallowmere.stages.states import (
+    EVALUATION_ROUNDS_METRIC,
+    EvaluationState,
+    StageState,
+    TrainingState,
+    TreeState,
+)
 
 # Labelling and binning its rows takes a bank about as long as scoring this many models.
 _TREE_PREPARATION_COST = 4.0
@@ -26,10 +32,12 @@ def describe_next_round(stage: StageState, arrays: Arrays) -> dict[str, float]:
     return metrics
 
 
-def report_repeated_sum(stage: StageState, next_stage: StageState) -> dict[str, float]:
+def report_repeated_sum(stage: StageState, next_stage: StageState, is_applied: bool) -> dict[str, float]:
     """Return REPEATED_SUM_METRIC if each bank's next upload has nearly the values of this round's.
 
-    The difference of two such sums would reveal a bank that only one of them has. Other rounds draw new rows.
+    The difference of two such sums would reveal a bank that only one of them has. Other rounds draw new rows,
+    but only training draws them anew when it repeats a skipped round.
     """
     is_evaluation = isinstance(stage, EvaluationState) and isinstance(next_stage, EvaluationState)
-    return {REPEATED_SUM_METRIC: 1.0} if is_evaluation else {}
+    is_repetition = not is_applied and not isinstance(stage, TrainingState)
+    return {REPEATED_SUM_METRIC: 1.0} if is_evaluation or is_repetition else {}

@@ -244,7 +244,7 @@ class ServerTrainer:
                 delta = create_stage_delta(header, run_state, result)
             metrics = {"skipped": float(not result.is_applied)} | result.metrics
             if total.layout.is_masked:
-                metrics |= report_repeated_sum(state.stage, result.next_stage)
+                metrics |= report_repeated_sum(state.stage, result.next_stage, result.is_applied)
             if header.masking and header.masking.abandoned_count:
                 metrics[ABANDONED_COUNT_METRIC] = float(header.masking.abandoned_count)
             return self._create_result(state, delta, result.next_stage, metrics)
