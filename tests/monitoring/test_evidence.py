@@ -237,7 +237,12 @@ def test_delivery_of_an_average_with_a_higher_loss_is_explained():
 
 
 @pytest.mark.parametrize(
-    ("metrics", "expected_limit"), [({"horizon": 50}, 55), ({"horizon": 30, "evaluation_rounds_left": 2}, 42)]
+    ("metrics", "expected_limit"),
+    [
+        ({"horizon": 50}, 55),
+        ({"horizon": 30, "evaluation_rounds_left": 2}, 42),
+        ({"horizon": 50, "abandoned_round_count": 2}, 57),
+    ],
 )
 def test_round_limit_includes_the_evaluation(metrics, expected_limit):
     history = create_history(40, get_metrics=lambda number: metrics)

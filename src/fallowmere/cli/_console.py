@@ -11,7 +11,7 @@ import click
 from fallowmere.api import ProgressListener, Summary
 from fallowmere.plurals import format_count
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import is_final_round
+from fallowmere.protocol.settings import count_rounds, is_final_round
 
 TERMINAL_INTERVAL_SECONDS = 0.1
 LOG_INTERVAL_SECONDS = 2.0
@@ -42,7 +42,8 @@ class ConsoleListener(ProgressListener):
             for key, label in _METRIC_LABELS.items()
             if key in record.metrics
         ]
-        total = f"/{round_count}" if round_count else ""
+        abandoned_count = record.round - count_rounds(record.round, record.metrics)
+        total = f"/{round_count + abandoned_count}" if round_count else ""
         line = f"Round {record.round}{total}: {', '.join(figures)}"
         self._write_line(line, is_temporary=self._is_terminal and not is_last)
 

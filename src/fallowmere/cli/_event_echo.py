@@ -36,6 +36,8 @@ ECHOED_EVENTS = frozenset(
         "replica_unreachable",
         "revocations_not_stored",
         "round_committed",
+        "round_retried",
+        "round_skipped",
         "run_finished",
         "run_joined",
         "spool_failed",

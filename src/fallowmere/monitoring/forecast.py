@@ -6,7 +6,12 @@ import statistics
 from fallowmere.bilevel.default.options import DEFAULT_MAX_ROUNDS, FallowmereOptions
 from fallowmere.bilevel.registry import ALGORITHMS, parse_options
 from fallowmere.monitoring.observation import Observation
-from fallowmere.protocol.settings import CONVERGED_METRIC, DEFAULT_ROUND_COUNT, MAX_AUTOMATIC_ROUND_COUNT
+from fallowmere.protocol.settings import (
+    ABANDONED_COUNT_METRIC,
+    CONVERGED_METRIC,
+    DEFAULT_ROUND_COUNT,
+    MAX_AUTOMATIC_ROUND_COUNT,
+)
 from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC
 
 # The number of training rounds that the algorithm has planned for the banks' data.
@@ -17,9 +22,10 @@ MAX_EVALUATION_ROUND_COUNT = 4
 
 def get_round_limit(observation: Observation) -> int:
     """Return the latest round with which the network's training and evaluation, or then the trees, end."""
-    if observation.run.rounds.count:
-        return observation.run.rounds.count
     history = observation.history
+    abandoned_count = round(history.find_metric(ABANDONED_COUNT_METRIC) or 0)
+    if observation.run.rounds.count:
+        return observation.run.rounds.count + abandoned_count
     if history.rounds and (remaining_count := history.rounds[-1].metrics.get(EVALUATION_ROUNDS_METRIC)):
         return history.committed_rounds + round(remaining_count)
     training, max_rounds = observation.run.training, None
@@ -31,7 +37,7 @@ def get_round_limit(observation: Observation) -> int:
     if horizon := history.find_metric(HORIZON_METRIC) or max_rounds:
         evaluation_count = MAX_EVALUATION_ROUND_COUNT if training.algorithm == "default" else 0
         # Round 1 fits the scaling, and the algorithm does not count it.
-        return min(math.ceil(horizon) + 1 + evaluation_count, MAX_AUTOMATIC_ROUND_COUNT)
+        return min(math.ceil(horizon) + 1 + evaluation_count + abandoned_count, MAX_AUTOMATIC_ROUND_COUNT)
     detects_convergence = history.find_metric(CONVERGED_METRIC) is not None
     return MAX_AUTOMATIC_ROUND_COUNT if detects_convergence else DEFAULT_ROUND_COUNT
 
