@@ -8,6 +8,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from fallowmere.concurrency import get_loop_time
 from fallowmere.replication import checkpoints
 from fallowmere.replication.archive import ARCHIVE_DIRECTORY_NAME
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
@@ -34,6 +35,16 @@ class SecondCopyScript(FaultScript):
     """Repeats the one fault in which a disk that holds one of a write's two copies is lost or rolled back."""
 
     fault_names = ("loss_of_second_copy",)
+
+
+class StagedOnlyScript(FaultScript):
+    """All replicas crash when an acknowledged write is staged, and in no mirror."""
+
+    async def inject_faults(self):
+        await self._workload.wait_for_recovery()
+        self._replicas.etcd.watches_held_until = get_loop_time() + 1.0
+        await self._wait_for_acknowledgement()
+        await self._restart_replicas(self._names)
 
 
 class WatchGapScript(FaultScript):

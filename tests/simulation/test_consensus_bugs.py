@@ -6,7 +6,12 @@ import pytest
 
 from tests.simulation.consensus import run_consensus_schedule
 from tests.simulation.consensus_faults import FaultScript
-from tests.simulation.history_faults import LostStagedWriteScript, SecondCopyScript, WatchGapScript
+from tests.simulation.history_faults import (
+    LostStagedWriteScript,
+    SecondCopyScript,
+    StagedOnlyScript,
+    WatchGapScript,
+)
 from tests.support.mutation import Mutation
 
 SCHEDULE_COUNT = 100
@@ -81,9 +86,11 @@ PLANTED_BUGS = {
     ),
 }
 # Only about one mixed schedule in a hundred exposes these.
-FOCUSED_SCRIPTS = dict.fromkeys(
-    ("commit_counts_lost_staged_write", "join_without_barrier"), LostStagedWriteScript
-) | {"mirror_ignores_watch_gap": WatchGapScript, "witness_accepts_older_disk": SecondCopyScript}
+FOCUSED_SCRIPTS = (
+    dict.fromkeys(("commit_counts_lost_staged_write", "join_without_barrier"), LostStagedWriteScript)
+    | {"mirror_ignores_watch_gap": WatchGapScript, "witness_accepts_older_disk": SecondCopyScript}
+    | dict.fromkeys(("mirror_forgets_staged_write", "generation_drops_staged_write"), StagedOnlyScript)
+)
 
 
 def find_violating_seed(bug, seeds):

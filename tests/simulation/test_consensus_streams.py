@@ -177,9 +177,13 @@ def test_old_disk_skips_a_round_only_if_a_second_machine_has_rebooted(has_reboot
 def test_secret_is_abandoned_once_any_of_its_keys_is_replaced(replaced_count, cause):
     async def inject_faults(replicas, workload, _):
         await workload.wait_for_recovery(round_count=4)
+        # Both runs then have an open round without a seal.
+        workload.is_paused = True
+        await asyncio.sleep(2.0)
         for machine in get_machines(replicas)[:replaced_count]:
             workload.key_versions[machine.name] += 1
         await restart_replicas(replicas)
+        workload.is_paused = False
         await workload.wait_for_recovery(round_count=8)
         assert len(workload.skip_reasons) == 2
         assert all(f"{cause} or invalid" in reason for reason in workload.skip_reasons)

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from itertools import chain
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -16,7 +16,14 @@ from fallowmere.events import log_event
 from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.replication.errors import PeerError, PeerTimeoutError
 from fallowmere.replication.ports import Environment, PeerApi
-from fallowmere.replication.reports import Lineage, PeerIncarnation, Phase, ReplicaReport, get_majority
+from fallowmere.replication.reports import (
+    Lineage,
+    PeerIncarnation,
+    Phase,
+    ReplicaReport,
+    Watermark,
+    get_majority,
+)
 
 # A replica that is silent for this long, plus twice the second slowest recent answer of any replica, counts
 # as failed. The slowest may span an earlier fault. A refused connection counts at once. A replica whose
@@ -30,6 +37,8 @@ MIN_LEADER_TIMEOUT_SECONDS = 0.6
 # the ordinary timeout.
 BUSY_LEADER_SECONDS = 600.0
 MAX_REQUEST_TIMEOUT_SECONDS = 30.0
+# Data that a later write has replaced is kept for at most this long for a peer that lacks that write.
+MAX_LAG_SECONDS = 60.0
 STABLE_POLL_SECONDS = 0.15
 UNSTABLE_POLL_SECONDS = 0.04
 RETRY_SECONDS = 0.1
@@ -39,6 +48,13 @@ _CURRENT_SAMPLE_COUNT = 3
 _CONNECTION_ROUND_TRIP_COUNT = 3
 
 _Result = TypeVar("_Result")
+
+
+class Moment(NamedTuple):
+    """This replica's `watermark` at the loop time `time`."""
+
+    watermark: Watermark
+    time: float
 
 
 class Peers:
@@ -76,6 +92,15 @@ class Peers:
     def is_responsive(self, name: str) -> bool:
         """Return whether `name` has answered its latest polls."""
         return self._silent_seconds[name] <= 2 * STABLE_POLL_SECONDS
+
+    def get_moment(self) -> Moment:
+        """Return the present moment, for `is_any_behind`."""
+        return Moment(self._storage.state.watermark, get_loop_time())
+
+    def is_any_behind(self, moment: Moment) -> bool:
+        """Return whether a reachable peer may still fetch data that had been replaced at `moment`."""
+        is_recent = get_loop_time() < moment.time + MAX_LAG_SECONDS
+        return is_recent and any(report.watermark < moment.watermark for report in self.reports.values())
 
     def list_sources(self) -> list[str]:
         """Return the reachable peers whose disks answer, with the leader last."""

@@ -15,7 +15,7 @@ CONSTANT_NAMES = {
     "fallowmere.aggregator.sessions": ("ISOLATION_SECONDS",),
     "fallowmere.client.router": ("HEDGE_SECONDS",),
     "fallowmere.coordinator.epoch": ("ISOLATION_SECONDS",),
-    "fallowmere.coordinator.masking.masked_round": ("HOLDER_TIMEOUT_SECONDS",),
+    "fallowmere.masking.abandonment": ("HOLDER_TIMEOUT_SECONDS", "SEALED_HOLDER_TIMEOUT_SECONDS"),
     "fallowmere.protocol.membership": (
         "LAG_SUSPENSION_SECONDS",
         "LATE_SECONDS",

@@ -13,7 +13,7 @@ from fallowmere.events import log_event
 from fallowmere.hashing import Buffer
 from fallowmere.replication.errors import BlobLostError, DataUnavailableError, PeerError, PeerNotFoundError
 from fallowmere.replication.log.entry import LogEntry
-from fallowmere.replication.peers import RETRY_SECONDS, Peers
+from fallowmere.replication.peers import RETRY_SECONDS, Moment, Peers
 from fallowmere.replication.ports import Chunks
 from fallowmere.replication.sync.history import History
 from fallowmere.replication.writes import HEAD_KEY, StagedWrite
@@ -23,6 +23,8 @@ TRANSFER_STALL_SECONDS = 0.25
 # How long a starting replica retries a reachable peer that its recovery quorum does not need.
 UNDECIDED_TIMEOUT_SECONDS = 5.0
 CONCURRENT_BLOB_COUNT = 8
+# A distant replica must fetch the blobs of a round trip's commits in one round trip.
+CONCURRENT_TRANSFER_COUNT = 32
 RECENT_WRITE_COUNT = 4
 CACHED_STREAM_COUNT = 4
 SCRUB_PAUSE_SECONDS = 0.2
@@ -63,6 +65,8 @@ class Blobs:
         self._possibly_missing: set[str] = set()
         self._possibly_unneeded: set[str] = set()
         self._examined_index = -1
+        # Since when each of them has been kept only for a peer that lags.
+        self._unneeded_moments: dict[str, Moment] = {}
 
     def count_missing(self) -> int:
         """Return how many retained blobs are known to be missing. It is 0 until the replica has caught up."""
@@ -251,11 +255,16 @@ class Blobs:
         while log.released_blobs:
             if (digest := log.released_blobs.popleft()) in self._files.digests:
                 candidates.add(digest)
+        previous_moments, self._unneeded_moments = self._unneeded_moments, {}
         for digest in sorted(candidates):
             if digest in log.retained_blobs or digest not in self._files.digests:
                 candidates.discard(digest)
             elif not self._is_needed(digest):
-                await self._files.delete_unless(digest, self._is_needed)
+                moment = self._unneeded_moments[digest] = (
+                    previous_moments.get(digest) or self._peers.get_moment()
+                )
+                if not self._peers.is_any_behind(moment):
+                    await self._files.delete_unless(digest, self._is_needed)
 
     async def _fetch_missing_blobs(self) -> None:
         missing = self._list_missing()
@@ -395,5 +404,5 @@ async def _run_concurrently(process_blob: Callable[[str], Awaitable[object]], di
             await process_blob(queue.popleft())
 
     async with open_task_group() as tasks:
-        for _ in range(min(len(queue), CONCURRENT_BLOB_COUNT)):
+        for _ in range(min(len(queue), CONCURRENT_TRANSFER_COUNT)):
             tasks.create_task(process_queue())

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import aclosing
 
+from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, SupersededError, WatchGapError
 from fallowmere.replication.peers import RETRY_SECONDS
@@ -27,6 +28,7 @@ from fallowmere.replication.writes import (
 )
 
 BARRIER_TIMEOUT_SECONDS = 2.0
+MAX_BATCH_REVISION_COUNT = 512
 
 
 class Follower:
@@ -65,13 +67,36 @@ class Follower:
         """Apply each change after `catch_up`, until the member fails."""
         while True:
             try:
-                revision = self._history.position.watermark.revision
-                async with aclosing(self._client.watch_all(revision)) as batches:
-                    async for batch in batches:
-                        await self._apply_batch(batch)
+                await self._apply_watch()
             except (DataUnavailableError, WatchGapError) as error:
                 log_event("mirror_reloading", cause=str(error))
             await self._load_entries(is_first_load=False)
+
+    async def _apply_watch(self) -> None:
+        """Apply all pending revisions as one batch, so that fetching their data takes a few round trips."""
+        pending: list[tuple[int, Changes]] = []
+        changes = Signal()
+
+        async def read_revisions() -> None:
+            async with aclosing(self._client.watch_all(self._history.position.watermark.revision)) as batches:
+                async for batch in batches:
+                    pending.extend(batch)
+                    changes.notify()
+                    await changes.wait_until(lambda: len(pending) < MAX_BATCH_REVISION_COUNT)
+
+        reader = asyncio.create_task(read_revisions())
+        # A failed watch must not interrupt a batch, whose disk writes would go on.
+        reader.add_done_callback(lambda _: changes.notify())
+        try:
+            while await changes.wait_until(lambda: pending or reader.done()) and pending:
+                batch = pending.copy()
+                pending.clear()
+                changes.notify()
+                await self._apply_batch(batch)
+            await reader
+        finally:
+            reader.cancel()
+            await asyncio.gather(reader, return_exceptions=True)
 
     async def _load_entries(self, is_first_load: bool) -> None:
         """Catch up with a linearizable read of all keys."""

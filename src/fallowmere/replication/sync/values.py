@@ -10,9 +10,10 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+from fallowmere.concurrency import open_task_group
 from fallowmere.hashing import compute_digest
 from fallowmere.replication.errors import DataUnavailableError, PeerError
-from fallowmere.replication.peers import Peers
+from fallowmere.replication.peers import Moment, Peers
 from fallowmere.replication.ports import Storage
 from fallowmere.replication.sync.blobs import Blobs
 from fallowmere.replication.writes import DATA_PREFIX, RESIDENT_PREFIX, Changes, Entries
@@ -21,8 +22,10 @@ from fallowmere.replication.writes import DATA_PREFIX, RESIDENT_PREFIX, Changes,
 # it, and etcd has those that a generation was seeded with, so a reference is also told by its size.
 REFERENCE_MARKER = b"\xc1"
 MIN_REFERENCED_BYTES = 1024
-# A follower that lags by more writes reads etcd's latest revision instead.
+# The values of earlier writes are kept only while a peer lags, and up to this size. A peer that misses one
+# reads etcd's latest revision instead.
 RECENT_WRITE_COUNT = 8
+MAX_HELD_BYTES = 64 << 20
 _KEY_PREFIX = DATA_PREFIX + RESIDENT_PREFIX
 
 _Value = TypeVar("_Value", bytes, bytes | None)
@@ -35,14 +38,22 @@ class Values:
         self._storage = storage
         self._blobs = blobs
         self._peers = peers
-        self._recent_writes = deque[Entries](maxlen=RECENT_WRITE_COUNT)
+        self._recent_writes = deque[tuple[Moment, Entries]]()
+        self._held_bytes = 0
 
     def hold_in_memory(self, changes: Changes) -> Entries:
         """Hold the large resident values of `changes` in memory, and return the reference to each by key."""
         large = _select_large_values(changes)
         digests = {key: compute_digest(value) for key, value in large.items()}
         if large:
-            self._recent_writes.append({digests[key]: value for key, value in large.items()})
+            values = {digests[key]: value for key, value in large.items()}
+            self._recent_writes.append((self._peers.get_moment(), values))
+            self._held_bytes += sum(map(len, values.values()))
+        while len(self._recent_writes) > RECENT_WRITE_COUNT:
+            moment, _ = self._recent_writes[RECENT_WRITE_COUNT]
+            if self._held_bytes <= MAX_HELD_BYTES and self._peers.is_any_behind(moment):
+                break
+            self._held_bytes -= sum(map(len, self._recent_writes.popleft()[1].values()))
         return {key: REFERENCE_MARKER + digest.encode() for key, digest in digests.items()}
 
     async def read_local_value(self, digest: str) -> bytes:
@@ -63,16 +74,20 @@ class Values:
         If `is_live`, the leader's own transfer of a value may still arrive.
         """
         resolved = dict(changes)
-        for key, value in changes.items():
-            if value and key.startswith(_KEY_PREFIX) and _is_reference(value):
-                digest = value.removeprefix(REFERENCE_MARKER).decode()
-                if is_live:
-                    await self._blobs.wait_for_transfer(partial(self._find_in_memory, digest))
-                resolved[key] = await self._obtain_value(key, digest)
+
+        async def resolve_reference(key: str, digest: str) -> None:
+            if is_live:
+                await self._blobs.wait_for_transfer(partial(self._find_in_memory, digest))
+            resolved[key] = await self._obtain_value(key, digest)
+
+        async with open_task_group() as tasks:
+            for key, value in changes.items():
+                if value and key.startswith(_KEY_PREFIX) and _is_reference(value):
+                    tasks.create_task(resolve_reference(key, value.removeprefix(REFERENCE_MARKER).decode()))
         return resolved
 
     def _find_in_memory(self, digest: str) -> bytes | None:
-        return next((values[digest] for values in self._recent_writes if digest in values), None)
+        return next((values[digest] for _, values in reversed(self._recent_writes) if digest in values), None)
 
     async def _obtain_value(self, key: str, digest: str) -> bytes:
         with suppress(DataUnavailableError):
