@@ -14,10 +14,12 @@ A round with a seal cannot keep its number, because its masks may have been rele
 The state counts them, the stages never see them, and `rounds.count` excludes them. The record names the banks of the sums that the next one must not nearly repeat.
 That covers every stage but training: a seal of round 1 that is abandoned for one revoked bank would otherwise differ from the next in that bank's histograms.
 
-**Not done.** A reboot between a seal and its commit still leaves such a record. Completing that seal would need each holder to store that it has released it, which is one more fsync in every round.
+**Not done.** A reboot between a seal and its commit still leaves such a record: 1 of 9 abandoned rounds in a record of a service under reboots. A reboot looks like a restore, after which
+another seal may have been released. A second write, which marks the seal as acknowledged and for which the holders wait, would settle that: a marked seal could be completed, and an unmarked one
+retried. It would add a third write and an fsync to every masked round, to save a record that changes nothing (`tests/test_known_issues.py`).
 The limit of 1,000 rounds for a run without `rounds.count` includes these records.
 
 **Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6.
 
-**Tests.** `test_rounds_without_a_sum_count_towards_nothing`, `test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round`, and the simulation, whose `check_no_empty_round`
+**Tests.** `test_reboot_before_a_seal_is_stored_retries_the_round_under_its_number`, `test_rounds_without_a_sum_count_towards_nothing`, `test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round`, and the simulation, whose `check_no_empty_round`
 now accepts an empty round only with a seal or a changed layout.

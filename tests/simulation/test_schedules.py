@@ -6,6 +6,7 @@ from functools import cache
 import pytest
 
 from fallowmere.failpoints import RoundPhase
+from tests.simulation.reboots import run_with_reboot
 from tests.simulation.scenario import FAULT_KINDS
 from tests.simulation.world import run_schedule
 from tests.support.mutation import Mutation
@@ -70,6 +71,13 @@ def test_one_sum_is_unmasked_for_each_masked_round(first_seed):
 def test_every_round_ends_rightly_under_the_operators_changes(first_seed):
     coverage = run_schedules("operator", 20, first_seed)
     assert coverage["round_retried"] and coverage["round_skipped"]
+
+
+@pytest.mark.parametrize("phase", [RoundPhase.COLLECT, RoundPhase.SEAL])
+def test_reboot_before_a_seal_is_stored_retries_the_round_under_its_number(phase):
+    result = run_with_reboot(phase)
+    assert result.violations == {} and result.history.coverage["round_retried"] == 1
+    assert all(record.contributions for _, record in result.history.commits[1:])
 
 
 def test_round_without_a_stored_secret_is_retried():
