@@ -1,17 +1,22 @@
 import asyncio
+from unittest import mock
 
 import pyarrow.compute as pc
 import pytest
 
 from fallowmere.client.meter import EXPORT_METER_DIRECTORY_NAME, read_meter
-from fallowmere.client.process import run_client
+from fallowmere.client.process import _wait_for_final_model, run_client
+from fallowmere.client.worker import RunUnavailableError
 from fallowmere.config import load_node
 from fallowmere.errors import InputError
 from fallowmere.protocol.bank_messages import MAX_EAGER_PAYLOAD_BYTES
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.runs.catalog import Catalog, CatalogRun
+from fallowmere.runs.status import RunStatus
 from fallowmere.serving.export import load_export
 from fallowmere.training.settings import TrainingSettings
+from tests.client.scripted_session import ScriptedBank
 from tests.support.bundles import create_run
 from tests.support.deployment import Deployment, run_command
 from tests.support.tables import SCHEMA, create_table, replace_column, write_bank
@@ -24,6 +29,20 @@ async def test_bad_data_stops_the_client_before_it_connects(tmp_path):
     node = load_node(bundle_directory, state_directory=tmp_path / "state", data_directory=tmp_path / "data")
     with pytest.raises(InputError, match=SCHEMA.label):
         await asyncio.wait_for(run_client(node), 60)
+
+
+async def test_client_waits_for_a_failed_run_and_exits_for_a_cancelled_one(tmp_path, monkeypatch):
+    monkeypatch.setattr("fallowmere.client.process.Backoff", lambda _: mock.AsyncMock())
+    run, session = ScriptedBank(tmp_path).run, mock.Mock()
+    statuses = iter((RunStatus.FAILED, RunStatus.CANCELLED))
+
+    async def run_rounds():
+        entry = CatalogRun(id=run.id, name="default", status=next(statuses), spec_digest="", stream="")
+        session.catalog = Catalog(runs=(entry,))
+        raise RunUnavailableError
+
+    with pytest.raises(InputError, match="is cancelled"):
+        await _wait_for_final_model(mock.Mock(run=run, session=session, run_rounds=run_rounds))
 
 
 async def test_bank_fails_over_from_an_aggregator_with_another_job(tmp_path):

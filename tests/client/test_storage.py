@@ -2,6 +2,7 @@ import shutil
 import time
 from contextlib import closing
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -12,7 +13,7 @@ from fallowmere.client.storage import (
     ProgressFile,
     read_progress,
 )
-from fallowmere.client.write_behind import get_staged_path
+from fallowmere.client.write_behind import WriteBehindFile, get_staged_path
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.participant import Pending, Progress, accept_outcome, get_reusable_payload
 from fallowmere.protocol.settings import BudgetSettings, RoundSettings, resolve_policy
@@ -55,6 +56,17 @@ def test_power_loss_during_a_write_leaves_the_old_or_the_new_progress(tmp_path):
     for size in range(len(content) + 1):
         get_staged_path(tmp_path / PROGRESS_FILE_NAME).write_bytes(content[:size])
         assert read_progress(tmp_path) == (MERGED_PROGRESS if size == len(content) else PROGRESS)
+
+
+def test_write_after_a_failed_sync_succeeds(tmp_path, monkeypatch):
+    with closing(WriteBehindFile(tmp_path / "file")) as file:
+        with monkeypatch.context() as patches:
+            patches.setattr("os.fsync", mock.Mock(side_effect=OSError("planted")))
+            file.write(b"first")
+            with pytest.raises(OSError, match="planted"):
+                file.flush()
+        file.write(b"second")
+    assert (tmp_path / "file").read_bytes() == b"second"
 
 
 def test_flipped_bit_is_detected(tmp_path):

@@ -1,9 +1,10 @@
 """A second day at a deployment of real processes, through `run`, `model`, `status`, `report` and `export`."""
 
+import asyncio
 import json
 
 from fallowmere.protocol.settings import RoundSettings
-from tests.support.deployment import Deployment, run_command
+from tests.support.deployment import WAIT_TIMEOUT_SECONDS, Deployment, run_command
 from tests.support.tables import SCHEMA, write_bank
 
 BANKS = ("bank-a", "bank-b", "bank-c")
@@ -31,6 +32,15 @@ async def test_operator_retrains_pauses_cancels_and_rolls_back(tmp_path):
             output = await call(command, *arguments, "--json")
             return json.loads(output[output.index("{") :])
 
+        async def get_status(*arguments, min_round):
+            """On a busy machine, one `status` may get no answer, or too few records, within its timeouts."""
+            async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+                while True:
+                    exit_code, output = await run_command("status", operator, *arguments, "--json")
+                    status = json.loads(output[output.index("{") :]) if exit_code == 0 else {}
+                    if status.get("leader_name") and status["committed_rounds"] >= min_round:
+                        return status
+
         await deployment.wait_until(lambda: any(record.model for record in deployment.list_commits()))
         (short := tmp_path / "short.toml").write_text("[training]\nseed = 1\n[rounds]\ncount = 4")
         (endless := tmp_path / "endless.toml").write_text("[rounds]\ncount = 100000")
@@ -49,11 +59,11 @@ async def test_operator_retrains_pauses_cancels_and_rolls_back(tmp_path):
 
         third = await call_json("run submit", endless, "--name", "challenger")
         await deployment.wait_until(lambda: any(record.round > 4 for record in deployment.list_commits()))
-        status = await call_json("status")
+        status = await get_status(min_round=5)
         assert (status["run_id"], status["round_limit"]) == (third["id"], 100000)
         assert "is paused" in await call("run pause")
-        assert (await call_json("status"))["state"] == "paused"
-        status = await call_json("status", "--run", second["id"])
+        assert (await get_status(min_round=5))["state"] == "paused"
+        status = await get_status("--run", second["id"], min_round=4)
         assert (status["state"], status["committed_rounds"]) == ("finished", 4)
         await call("run resume", third["id"])
         await call("run cancel", third["id"])

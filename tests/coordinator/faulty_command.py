@@ -13,8 +13,6 @@ from fallowmere.coordinator.run_store import RunStore
 from fallowmere.stages import tree_schedule
 from fallowmere.training.server import ServerTrainer
 
-SLOW_WRITE_SECONDS = 3.0
-
 
 def install_faults(directory):
     write_change, merge_round = RunStore.write_change, ServerTrainer.merge_round
@@ -29,10 +27,10 @@ def install_faults(directory):
     async def write_change_with_kills(self, change, write):
         async def write_with_kills(puts, deletes):
             kill_if_requested("before", puts)
-            if (directory / "slow").exists() and any(
-                b'"status":"paused"' in value for value in puts.values()
-            ):
-                await asyncio.sleep(SLOW_WRITE_SECONDS)
+            is_pause = any(b'"status":"paused"' in value for value in puts.values())
+            while is_pause and (directory / "slow").exists():
+                (directory / "writing").touch()
+                await asyncio.sleep(0.1)
             result = await write(puts, deletes)
             kill_if_requested("after", puts)
             return result

@@ -9,12 +9,16 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.concurrency import open_task_group
+from fallowmere.coordinator import run_factory
+from fallowmere.coordinator.keys import read_groups, write_groups
+from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import decode_state
 from fallowmere.coordinator.service import RunService
 from fallowmere.errors import InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.replication.leadership import MAX_WRITE_BYTES
 from fallowmere.replication.replica import DataLostError
 from fallowmere.runs.catalog import decode_catalog
 from fallowmere.runs.lifecycle import control_run, record_commit
@@ -201,6 +205,43 @@ async def test_leader_refuses_a_run_that_another_has_imported_under_another_name
     deployment.stored_run.spec = create_spec("1" * 16, name="renamed")
     with pytest.raises(InputError, match='name was "default" and is now "renamed"'):
         await deployment.service.open_store()
+
+
+async def test_parent_that_an_earlier_release_trained_may_have_another_key_than_its_imported_spec():
+    stored = create_service_with_version()
+    run = queue_run(stored, parent_run=PROVISIONED_RUN)
+    entry = stored.state.runs[run]
+    replica = mock.AsyncMock(**{"get_record.return_value": create_record(None, 1, "state")})
+    stored_run = mock.Mock(spec=[], committed_key_fingerprint=7)
+    stored_run.spec = create_spec(PROVISIONED_RUN, key_fingerprint=7)
+    specs = {
+        **stored.state.specs,
+        stored.state.runs[PROVISIONED_RUN].spec_digest: encode_spec(stored_run.spec),
+    }
+    epoch = mock.Mock(**{"store.state": replace(stored.state, specs=specs)})
+    steps = dict.fromkeys(("_read_parent", "create_committer"), mock.AsyncMock())
+    with (
+        mock.patch.multiple(RunFactory, _create_trainer=mock.DEFAULT, **steps),
+        mock.patch.object(run_factory, "_compute_export_digest", return_value="a" * 64),
+        mock.patch.object(run_factory, "adapt_parent") as adapt_parent,
+    ):
+        await RunFactory(mock.Mock(), replica, stored_run)._begin_run(entry, epoch)
+    assert adapt_parent.call_args.args[2] == 7
+
+
+async def test_selection_groups_above_the_limit_of_one_write_are_replaced_whole():
+    deployment = MemoryDeployment(create_service_with_version())
+    key_count, write = len(deployment.keys), deployment.write
+
+    async def write_within_limit(puts, deletes):
+        assert sum(map(len, puts.values())) < MAX_WRITE_BYTES
+        await write(puts, deletes)
+
+    deployment.write = write_within_limit
+    for count in (19_000, 20_000, 3):
+        await write_groups(deployment, groups := tuple((f"{index:0200}",) for index in range(count)))
+        assert await read_groups(deployment) == groups
+    assert len(deployment.keys) == key_count + 1
 
 
 async def test_index_follows_a_log_that_a_forced_recovery_has_truncated():

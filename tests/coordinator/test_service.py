@@ -15,9 +15,8 @@ from fallowmere.errors import InputError
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.replication.state_chain import read_stored_blob
 from fallowmere.training.blobs import read_model_blob
-from tests.coordinator.faulty_command import SLOW_WRITE_SECONDS
 from tests.coordinator.service_deployment import ROUND_COUNT, start_service, wait_for_kill, write_fault
-from tests.support.deployment import run_command
+from tests.support.deployment import WAIT_TIMEOUT_SECONDS, run_command
 from tests.support.tables import SCHEMA
 
 ENDLESS_ROUND_COUNT = 1000
@@ -31,7 +30,8 @@ async def test_submission_makes_one_run_and_one_version_wherever_the_leader_dies
             submission = asyncio.create_task(deployment.submit(parent="current"))
             await deployment.restart_coordinator(await wait_for_kill(deployment))
             run = await submission
-            assert await deployment.wait_for_end(run) == "finished"
+            # The training is not seeded, so the evaluation may find the version worse.
+            assert await deployment.promote_run(run) == number
             service = await deployment.call_service("list_runs")
             assert len(service.runs) == len(service.models[0].versions) == number
             records, version = deployment.list_rounds(run), service.models[0].versions[-1]
@@ -91,7 +91,7 @@ async def test_schedule_outlasts_its_leader_and_all_servers(tmp_path):
             await deployment.wait_for_service(lambda status: len(status.models[0].versions) > count + 1)
 
         # The write that starts the schedule's second run. Its period depends on how long the first one took.
-        write_fault(deployment, "after", '"parent_version":2')
+        write_fault(deployment, "after", '"sequence":2,')
         schedule = await deployment.submit(parent="current", every="2s")
         await deployment.restart_coordinator(await wait_for_kill(deployment))
         await wait_for_more_versions()
@@ -104,10 +104,14 @@ async def test_schedule_outlasts_its_leader_and_all_servers(tmp_path):
         runs = status.runs[1:]
         assert {(entry.status, entry.schedule) for entry in runs} == {("finished", schedule)}
         assert [entry.period for entry in runs] == sorted({entry.period for entry in runs})
-        assert [entry.parent_version for entry in runs] == list(range(1, len(runs) + 1))
+        # The training is not seeded, so any version may have been found worse.
+        promotions = status.models[0].promotions
+        assert [entry.version for entry in runs] == list(range(2, len(runs) + 2))
+        for entry in runs:
+            assert entry.parent_version == max(number for number in promotions if number < entry.version)
         assert all(earlier.end_time <= later.submit_time for earlier, later in pairwise(runs))
         assert status.schedules[0].skipped_count == runs[-1].period + 1 - len(runs)
-        await deployment.wait_for_version(len(runs) + 1)
+        await deployment.wait_for_version(promotions[-1])
         await deployment.check_audit()
 
 
@@ -195,11 +199,15 @@ async def test_schedule_follows_a_new_category_key_and_a_run_adds_a_column(tmp_p
         schedule = await deployment.submit(parent="current", every="1s")
         await deployment.call_service("control_run", "pause", schedule)
         await deployment.wait_for_service(lambda status: status.runs[-1].status.has_ended)
-        await deployment.stop_servers()
         await deployment.provision_service("--new-category-key")
         for bank in deployment.banks:
             deployment.copy_bundle(bank, "category.key")
+        early_run = await deployment.submit(name="early")
+        await deployment.wait_until(partial(deployment.list_rounds, early_run))
+        await deployment.stop_servers()
         deployment.start_servers()
+        assert await deployment.wait_for_end(early_run) == "failed"
+        assert "replaced before its census" in (await deployment.get_run(early_run)).failure
         version_count = len((await deployment.call_service("get_model")).versions)
         await deployment.call_service("control_run", "resume", schedule)
         await deployment.wait_for_service(lambda status: len(status.models[0].versions) > version_count + 1)
@@ -238,8 +246,12 @@ async def test_banks_score_with_the_network_while_the_trees_grow_and_a_hung_merg
         await deployment.call_service("control_run", "pause", run)
         await deployment.wait_for_version(1, name="mixture")
         assert (await deployment.call_service("control_run", "cancel", hung)).last_round == 1
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            assert await deployment.stop_process(deployment.coordinators[0].name) == 0
         fault_path.unlink()
-        await deployment.stop_servers(signal.SIGKILL)
+        await asyncio.gather(
+            *(deployment.stop_process(item.name, signal.SIGKILL) for item in deployment.aggregators)
+        )
         deployment.start_servers()
         await deployment.call_service("control_run", "resume", run)
         await deployment.wait_for_version(2, name="mixture")
@@ -255,10 +267,13 @@ async def test_pause_holds_although_its_request_timed_out_during_the_write(tmp_p
     async with start_service(tmp_path, coordinator_count=1) as deployment:
         run = await deployment.submit(ENDLESS_ROUND_COUNT)
         await deployment.wait_until(lambda: len(deployment.list_rounds(run)) > 2)
-        write_fault(deployment, "slow")
-        service = Service(deployment.output_directory / "bundles" / "operator", SLOW_WRITE_SECONDS / 2)
-        with pytest.raises(NoLeaderError):
-            await asyncio.to_thread(service.control_run, "pause", run)
+        fault_path, timeout_seconds = write_fault(deployment, "slow"), 1.0
+        while not fault_path.with_name("writing").exists():
+            service = Service(deployment.output_directory / "bundles" / "operator", timeout_seconds)
+            with pytest.raises(NoLeaderError):
+                await asyncio.to_thread(service.control_run, "pause", run)
+            timeout_seconds *= 2
+        fault_path.unlink()
         await deployment.wait_for_service(lambda status: status.runs[-1].status == "paused")
         entry = await deployment.call_service("control_run", "pause", run)
         assert await deployment.wait_for_end(await deployment.submit()) == "finished"

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fallowmere.protocol.ledger import Ledger, OpenAttempt
-from fallowmere.protocol.messages import Grant
+from fallowmere.protocol.messages import Grant, Statement
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.window import get_request_bound
 from tests.protocol.script import BUDGET, LAYOUT, PARENTS, RUN, start_round
@@ -45,6 +45,25 @@ def test_runs_share_the_usage_but_not_the_round_or_the_attempt():
     assert [grant.bank for grant in successor.list_grants("first")] == ["a", "b"]
     assert (successor.get_open_attempt("second", 8).attempt, successor.list_grants("second")) == (0, [])
     assert successor.get_usages(0.0) == {"a": 2000, "b": 1000}
+
+
+def test_grant_expires_although_an_earlier_one_of_another_run_lives_longer():
+    scheduler = Scheduler(ledger := Ledger(BUDGET), PARENTS, epoch=1, now=0.0)
+    write_entry(scheduler, "first", 1, banks="a", grant_seconds=1e6)
+    write_entry(scheduler, "second", 1, banks="b", grant_seconds=10.0)
+    assert ledger.get_reservation_delay("b", ledger.max_reservable_bytes, 0.0) == 110.0
+    assert write_entry(scheduler, "second", 1, now=111.0).obsolete == ()
+    assert ledger.get_usages(111.0) == {"a": 1000, "b": 0}
+
+
+def test_entry_whose_grants_are_closed_leaves_after_one_window():
+    scheduler = Scheduler(ledger := Ledger(BUDGET), PARENTS, epoch=1, now=0.0)
+    entry = write_entry(scheduler, "first", 1, banks="a", grant_seconds=1e6).entry
+    statement = Statement(
+        incarnation=entry.grants[0].incarnation, number=1, bytes_by_bank={"a": 900}, closed_grants=((1, "a"),)
+    )
+    ledger.apply_entry(replace(entry, sequence=2, round=2, grants=(), statements=(statement,)))
+    assert [ledger.pop_obsolete_entries(time) for time in (99.0, 101.0)] == [(), (1, 2)]
 
 
 def test_each_grant_stays_charged_for_the_lifetime_of_its_own_run():

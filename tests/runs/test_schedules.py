@@ -4,11 +4,13 @@ import pytest
 
 from fallowmere.errors import InputError
 from fallowmere.runs.catalog import encode_catalog
+from fallowmere.runs.requests import SubmitRun
 from fallowmere.runs.schedules import PeriodTimers, control_schedule, submit_period
 from fallowmere.runs.state import create_catalog
 from fallowmere.runs.status import RunEvent
+from fallowmere.runs.submissions import inherit_key, submit_run
 from fallowmere.runs.versions import MAX_VERSION_COUNT
-from tests.runs.states import create_service_with_version, describe_parent_gain
+from tests.runs.states import create_service_with_version, create_spec, describe_parent_gain
 
 HOUR_SECONDS = 3600.0
 DAY_SECONDS = 24 * HOUR_SECONDS
@@ -54,6 +56,17 @@ class DailySchedule:
     def _update_timers(self):
         self.service.now = self._origin + self.elapsed + self.clock_error
         self._timers.update_deadlines(self.service.state, self.service.now, self.elapsed)
+
+
+@pytest.mark.parametrize(("declared", "bundled", "expected"), [(1, 1, 1), (1, 3, 3), (2, 1, 2), (2, 3, 3)])
+def test_key_that_a_schedule_declares_holds_until_that_of_the_bundle_is_replaced(declared, bundled, expected):
+    service = create_service_with_version()
+    spec = create_spec("1" * 16, key_fingerprint=declared, is_key_declared=True)
+    service.apply_change(submit_run, SubmitRun(spec=spec, every_seconds=DAY_SECONDS), service.now, 1)
+    entry = service.state.runs[service.state.schedules[spec.id].last_run]
+    provisioned = create_spec("0" * 16, key_fingerprint=bundled, is_key_declared=True)
+    inherited = inherit_key(service.state.get_spec(entry), provisioned, entry.bundle_key_fingerprint)
+    assert inherited.key_fingerprint == expected
 
 
 def test_period_that_a_restore_repeats_gets_another_id():

@@ -83,6 +83,7 @@ class _StoredRun:
     def __init__(self, world, replica):
         self.spec = create_spec(FIRST_RUN)
         self.policy = world.policy
+        self.committed_key_fingerprint = None
         self._world = world
         self._replica = replica
 

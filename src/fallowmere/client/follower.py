@@ -12,6 +12,7 @@ from typing import Any, NoReturn
 from fallowmere.client.approvals import ApprovalWatcher
 from fallowmere.client.bank_run import BankRun, find_run, get_provisioned_run, store_run
 from fallowmere.client.column_check import ColumnCheck
+from fallowmere.client.export_order import ExportOrder
 from fallowmere.client.follower_state import FollowerStateFile
 from fallowmere.client.indexers import IndexerPool
 from fallowmere.client.model_store import VERSION_FILE_NAME, ModelStore
@@ -90,6 +91,7 @@ class Follower:
         self._tasks: dict[Hashable, asyncio.Task[object]] = {}
         self._obsolete_tasks: list[asyncio.Task[object]] = []
         self._is_outdated = True
+        self._exports = ExportOrder(self._request_update)
 
     async def reconcile_tasks(self) -> NoReturn:
         """Start and cancel tasks after every change."""
@@ -120,6 +122,9 @@ class Follower:
         if predecessors:
             await asyncio.wait(predecessors)
         await job()
+        self._request_update()
+
+    def _request_update(self) -> None:
         self._is_outdated = True
         self._session.changes.notify()
 
@@ -148,8 +153,10 @@ class Follower:
                 jobs["work", run.id, entry.stream] = partial(self._follow_run, run, entry.stream)
         for run in latest_runs.values():
             jobs["index", run.cache_directory] = partial(self._indexers.keep_index_current, run)
-        for version in (model.current_version for model in catalog.models):
+        for model in catalog.models:
+            version = model.current_version
             run = self._runs[version.run, version.spec_digest]
+            run, version = self._exports.find_protected_export(model, catalog.histories) or (run, version)
             if run and not self._approvals.list_objections(run.spec, is_scoring_only=True):
                 jobs["install", version] = partial(self._follow_version, run, version)
         return jobs
@@ -178,7 +185,7 @@ class Follower:
             try:
                 run = store_run(self._node, run_id, await self._session.fetch_blob(digest))
                 break
-            except (FallowmereError, OSError) as error:
+            except Exception as error:
                 self._state_file.set_run_failure(run_id, error)
                 if self._has_ended(run_id):
                     await backoff.wait()
@@ -281,10 +288,12 @@ class Follower:
                         if worker_task := self._tasks.get(("work", run.id, version.stream)):
                             await asyncio.wait([worker_task])
                         await installer.resolve_pending_upload()
-                    await installer.export_version()
+                    histories = self._session.catalog.histories if self._session.catalog else ()
+                    with self._exports.track_export(run, version, histories):
+                        await installer.export_version()
                 self._state_file.set_export_failure(name, None)
                 await installer.watch_export()
-            except (FallowmereError, OSError) as error:
+            except Exception as error:
                 self._state_file.set_export_failure(name, error)
                 await backoff.wait()
 

@@ -10,7 +10,6 @@ from typing import NoReturn
 
 from fallowmere.client.bank_run import BankRun
 from fallowmere.data.indexing.indexer import BankIndexer
-from fallowmere.errors import FallowmereError
 from fallowmere.transport.backoff import Backoff
 
 POLL_SECONDS = 1.0
@@ -53,7 +52,7 @@ class IndexerPool:
             while True:
                 try:
                     await asyncio.to_thread(indexer.get_index)
-                except (FallowmereError, OSError):
+                except Exception:
                     # A run that needs these tables reports the cause.
                     await backoff.wait()
                 else:

@@ -18,7 +18,11 @@ def check_category_key(node: NodeConfig, spec: SignedSpec) -> bool:
     if key is None or is_exempt or expected in (None, key.fingerprint):
         return key is not None and key.fingerprint == expected
     if expected in key.backups:
-        advice = f"Copy category-{expected:08x}.key from the bundle or the state directory over that file"
+        advice = (
+            "If that key was replaced on purpose, the operator must restart the coordinators with their new "
+            f"bundles. Copy category-{expected:08x}.key from the bundle or the state directory over that "
+            "file only if no bank that has left holds it"
+        )
     else:
         advice = "Get that key from the operator or from another bank"
     raise InputError(

@@ -70,8 +70,11 @@ def open_bank_state(node: NodeConfig) -> Iterator[Meter]:
         ) from error
 
 
-async def run_client(node: NodeConfig) -> None:
-    """Take part in the run, and return once this bank has the final model and its predictions."""
+async def run_client(node: NodeConfig, waits_for_resume: bool = True) -> None:
+    """Take part in the run, and return once this bank has the final model and its predictions.
+
+    A failed run raises `InputError` unless the client `waits_for_resume`.
+    """
     data_directory, run = node.require_data_directory(), get_provisioned_run(node)
     run.check_approval()
     approval = Approvals(node).get_policy(run.id, run.spec.name)
@@ -89,17 +92,17 @@ async def run_client(node: NodeConfig) -> None:
         column_check = ColumnCheck(indexer.get_index, node.load_category_key())
         async with open_session(node, meter) as session:
             worker = Worker(run, session, progress, uploads, column_check, preparing_trainer=trainer)
-            model_blob = await _wait_for_final_model(worker)
+            model_blob = await _wait_for_final_model(worker, waits_for_resume)
         await _finish_run(worker, indexer, test_watcher, data_directory, model_blob)
 
 
-async def _wait_for_final_model(worker: Worker) -> Buffer:
+async def _wait_for_final_model(worker: Worker, waits_for_resume: bool = True) -> Buffer:
     backoff, reported_cause = Backoff(1.0), ""
     while True:
         try:
             return await worker.run_rounds()
         except RunUnavailableError as error:
-            cause = await _explain_unavailable_run(worker.run, worker.session) or str(error)
+            cause = await _explain_unavailable_run(worker.run, worker.session, waits_for_resume) or str(error)
         log_event("request_failed", run=worker.run.id, reason=Reason.MODEL_MISMATCH, error=cause)
         if cause != reported_cause:
             reported_cause = cause
@@ -107,12 +110,12 @@ async def _wait_for_final_model(worker: Worker) -> Buffer:
         await backoff.wait()
 
 
-async def _explain_unavailable_run(run: BankRun, session: Session) -> str:
+async def _explain_unavailable_run(run: BankRun, session: Session, waits_for_resume: bool) -> str:
     """Return what the signed catalog says about `run`, or raise `InputError` if waiting would not help."""
     if (catalog := session.catalog) is None or not catalog.runs:
         return ""
     if entry := catalog.find_run(run.id):
-        if entry.status in (RunStatus.FAILED, RunStatus.CANCELLED):
+        if entry.status is RunStatus.CANCELLED or (entry.status is RunStatus.FAILED and not waits_for_resume):
             raise InputError(describe_missing_run(run, catalog))
         return ""
     try:

@@ -36,9 +36,10 @@ class WriteBehindFile:
         self._sync = self._executor.submit(self._sync_staged_copy)
 
     def flush(self) -> None:
-        """Wait until the latest write is durable."""
-        if self._sync is not None:
-            self._sync.result()
+        """Wait until the latest write is durable. Its failure is raised once; a later write replaces it."""
+        sync, self._sync = self._sync, None
+        if sync is not None:
+            sync.result()
 
     def close(self) -> None:
         """Flush, and end the thread."""

@@ -95,7 +95,7 @@ async def _run_node(directory: RunDirectory, task: NodeTask) -> None:
     elif task.follows_runs:
         await follow_runs(node, _get_scoring_lock_path(directory, task))
     else:
-        await run_client(node)
+        await run_client(node, waits_for_resume=False)
 
 
 def _get_scoring_lock_path(directory: RunDirectory, task: NodeTask) -> Path:

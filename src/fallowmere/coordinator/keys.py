@@ -4,10 +4,14 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.groups import Groups
 from fallowmere.protocol.ledger import LedgerEntry
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.writes import REVOKED_PREFIX
+
+# 20,000 long names take 4 MB, which exceeds the limit of one write.
+GROUPS_PART_BYTES = 512 << 10
 
 _LEDGER_PREFIX = "ledger/"
 _GROUPS_KEY = "selection/groups"
@@ -31,13 +35,24 @@ def encode_ledger_write(entry: LedgerEntry, obsolete: Sequence[int]) -> tuple[di
 
 async def read_groups(leadership: Leadership) -> Groups:
     """Return the selection groups of the deployment; none before `write_groups`."""
-    encoded = (await leadership.read_prefix(_GROUPS_KEY)).get(_GROUPS_KEY)
-    return () if encoded is None else msgspec.msgpack.decode(encoded, type=Groups)
+    values = await leadership.read_prefix(_GROUPS_KEY)
+    if _GROUPS_KEY not in values:
+        return ()
+    if isinstance(prefix := msgspec.msgpack.decode(encoded := values[_GROUPS_KEY]), str):
+        encoded = b"".join(value for key, value in sorted(values.items()) if key.startswith(prefix))
+    return msgspec.msgpack.decode(encoded, type=Groups)
 
 
 async def write_groups(leadership: Leadership, groups: Groups) -> None:
-    """Durably replace the selection groups."""
-    await leadership.write({_GROUPS_KEY: msgspec.msgpack.encode(groups)}, ())
+    """Durably replace the selection groups. A large value is written in parts, and then their prefix."""
+    encoded, stale_keys = msgspec.msgpack.encode(groups), set(await leadership.read_prefix(f"{_GROUPS_KEY}/"))
+    if len(encoded) > GROUPS_PART_BYTES:
+        prefix = f"{_GROUPS_KEY}/{compute_digest(encoded)}/"
+        for offset in range(0, len(encoded), GROUPS_PART_BYTES):
+            stale_keys.discard(key := f"{prefix}{offset:016d}")
+            await leadership.write({key: encoded[offset : offset + GROUPS_PART_BYTES]}, ())
+        encoded = msgspec.msgpack.encode(prefix)
+    await leadership.write({_GROUPS_KEY: encoded}, sorted(stale_keys))
 
 
 async def read_revoked_serials(leadership: Leadership) -> set[int]:

@@ -101,7 +101,8 @@ async def _submit_run(service: RunService, factory: RunFactory, request: SubmitR
     # The limits and the parent's number are refused before any model is built.
     submit_run(state, request, time.time())
     request = replace(request, spec=await factory.complete_submission(request, state))
-    await service.store.update_state(lambda state: submit_run(state, request, time.time()))
+    fingerprint = factory.stored_run.spec.key_fingerprint
+    await service.store.update_state(lambda state: submit_run(state, request, time.time(), fingerprint))
 
 
 async def _change_series(

@@ -1,6 +1,8 @@
 """Assembles and runs a coordinator."""
 
+import asyncio
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from functools import partial
 
@@ -39,6 +41,9 @@ from fallowmere.transport.telemetry import Telemetry
 
 # The event loop gives up the GIL at each socket call, and by default waits 5 ms while a thread computes.
 SWITCH_INTERVAL_SECONDS = 0.0005
+# Each run and round bounds its own threads, and idle ones are reused. A smaller pool would make the key
+# holders and the processor probe wait behind merges, also the hung ones of cancelled runs.
+MAX_THREAD_COUNT = 256
 
 
 async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> None:
@@ -49,6 +54,7 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
     """
     policy = node.run.get_policy()
     tune_server_memory()
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(MAX_THREAD_COUNT))
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     # Cached now, because it reads files that an upgrade may replace while this process runs.
     describe_arithmetic()

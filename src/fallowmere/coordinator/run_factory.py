@@ -14,9 +14,10 @@ from fallowmere.coordinator.crash_guard import guard_trainer
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.coordinator.stored_run import StoredRunCheck, draw_stream
+from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.records import CommitRecord, RunIdentity
-from fallowmere.protocol.settings import Policy, RetentionSettings
+from fallowmere.protocol.settings import Policy, RetentionSettings, count_rounds
 from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
 from fallowmere.runs.entries import RunEntry
@@ -28,7 +29,7 @@ from fallowmere.runs.stages import resolve_stages
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.status import RunStatus
 from fallowmere.runs.submissions import check_spec, inherit_key
-from fallowmere.stages.states import TREE_STAGE
+from fallowmere.stages.states import TREE_STAGE, EncodingState
 from fallowmere.training.descriptions import compute_tensor_digest
 from fallowmere.training.job import create_learner, is_large_consortium
 from fallowmere.training.server import ServerTrainer
@@ -147,22 +148,47 @@ class RunFactory:
             head = await epoch.leadership.read_head(entry.stream)
             if entry.status is RunStatus.FINISHED and entry.failure:
                 # Its extension was refused.
-                committer.policy = replace(committer.policy, round_count=head.round)
+                committer.policy = replace(
+                    committer.policy, round_count=count_rounds(head.round, head.metrics)
+                )
         if head.model is None or not committer.policy.is_final_round(head.round, head.metrics):
             await committer.load_state(head)
+            if entry.sequence:
+                self._check_census_key(entry.id, committer, epoch.store.state)
         return committer, head
+
+    def _inherit_key(self, entry: RunEntry, state: ServiceState) -> RunSpec:
+        """The key is that of the present bundle, which may be newer than a schedule."""
+        # An entry of an earlier release lacks the bundle's key.
+        if (fingerprint := entry.bundle_key_fingerprint) is None:
+            fingerprint = self.stored_run.committed_key_fingerprint
+        return inherit_key(state.get_spec(entry), self.stored_run.spec, fingerprint)
+
+    def _check_census_key(self, run: str, committer: Committer, state: ServiceState) -> None:
+        """Raise `FallowmereError` if the submitted `run` has yet to take its census under a replaced key."""
+        entry = state.runs[run]
+        expected = state.get_spec(entry).key_fingerprint
+        present = self._inherit_key(entry, state).key_fingerprint
+        if expected is None or present in (None, expected):
+            return
+        if committer.stage_name == EncodingState.__struct_config__.tag:
+            raise FallowmereError(
+                f"it began under the category key {expected:08x}, which {present:08x} replaced before its "
+                "census. Submit it again; a schedule goes on with its next period"
+            )
 
     async def _begin_run(self, entry: RunEntry, epoch: EpochResources) -> tuple[Committer, CommitRecord]:
         state = epoch.store.state
-        # The key is that of the present bundle, which may be newer than a schedule.
-        spec = inherit_key(state.get_spec(entry), self.stored_run.spec)
+        spec = self._inherit_key(entry, state)
         baseline = await self._replica.get_blob(spec.baseline_model) if spec.baseline_model else None
         parent = await self._read_parent(spec, state)
         spec = replace(spec, schema=await asyncio.to_thread(inherit_split, spec.schema, parent or baseline))
         if parent is not None:
             spec = replace(spec, parent_digest=await asyncio.to_thread(_compute_export_digest, spec, parent))
-            # If the banks have a key of their own, every parent's differs from the expected one.
-            has_new_key = spec.key_fingerprint != (await self._read_parent_spec(entry, state)).key_fingerprint
+            # If the banks have an undeclared key of their own, every parent's differs from the expected one.
+            has_new_key = spec.is_key_declared or spec.key_fingerprint != await self._read_parent_key(
+                entry, state
+            )
             new_key_fingerprint = spec.key_fingerprint if has_new_key else None
             parent = await asyncio.to_thread(adapt_parent, parent, spec.schema, new_key_fingerprint)
         committer = await self.create_committer(
@@ -178,15 +204,16 @@ class RunFactory:
             return self._provisioned_trainer
         return await asyncio.to_thread(self._create_trainer, spec)
 
-    async def _read_parent_spec(self, entry: RunEntry, state: ServiceState) -> RunSpec:
+    async def _read_parent_key(self, entry: RunEntry, state: ServiceState) -> int | None:
+        """Return the fingerprint with which the parent's run began. An imported run has not recorded it."""
         if entry.parent_run is not None:
-            return state.get_spec(state.get_run(entry.parent_run))
-        assert entry.parent_version is not None
-        version = state.get_series(entry.name).get_version(entry.parent_version)
-        text = (
-            state.specs.get(version.spec_digest) or (await self._replica.get_record(version.stream, 0)).spec
-        )
-        return decode_spec(text)
+            stream = state.get_run(entry.parent_run).stream
+        else:
+            assert entry.parent_version is not None
+            stream = state.get_series(entry.name).get_version(entry.parent_version).stream
+        assert stream is not None
+        text = (await self._replica.get_record(stream, 0)).spec
+        return decode_spec(text).key_fingerprint if text else None
 
     async def _read_parent(self, spec: RunSpec, state: ServiceState) -> Buffer | None:
         if spec.parent_run is None or spec.parent_round is None:

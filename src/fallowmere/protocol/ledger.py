@@ -5,10 +5,11 @@ the last recorded value. It can therefore only lag real time, which delays the e
 never hastens it, whatever the wall clocks say.
 """
 
-from collections import defaultdict, deque
+import heapq
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import accumulate, islice, takewhile
+from itertools import islice, takewhile
 
 from msgspec import Struct
 
@@ -74,6 +75,17 @@ class _RunGrants:
     windows: dict[str, SlidingWindow] = field(default_factory=dict)
 
 
+@dataclass(frozen=True, slots=True)
+class _StoredEntry:
+    """What decides the expiry of a `LedgerEntry`. Its grants to `banks` are charged until `expiry_time`."""
+
+    time: float
+    expiry_time: float
+    stream: str | None
+    round: int
+    banks: tuple[str, ...]
+
+
 class Ledger:
     """What each bank has sent and may still send, across all runs.
 
@@ -92,7 +104,9 @@ class Ledger:
         self._connection_reserve = get_connection_reserve(budget_bytes, budget.window_seconds)
         self.shared_bytes = self.max_reservable_bytes - self._connection_reserve
         self.budget = budget
-        self._expiry_times: deque[tuple[int, float]] = deque()
+        self._entries: OrderedDict[int, _StoredEntry] = OrderedDict()
+        # A heap of the expiry time and the sequence number of each entry with grants.
+        self._grant_expiries: list[tuple[float, int]] = []
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
             lambda: SlidingWindow(budget.window_seconds)
         )
@@ -149,7 +163,12 @@ class Ledger:
         self._open_attempts = {attempt.stream: attempt for attempt in entry.open_attempts}
         self.sequence, self.time = entry.sequence, entry.time
         expiry_time = entry.time + entry.grant_seconds + self._window_seconds
-        self._expiry_times.append((entry.sequence, expiry_time))
+        banks = tuple(grant.bank for grant in entry.grants)
+        self._entries[entry.sequence] = _StoredEntry(
+            entry.time, expiry_time, entry.run_id, entry.round, banks
+        )
+        if banks:
+            heapq.heappush(self._grant_expiries, (expiry_time, entry.sequence))
         self._is_last_entry_empty = not (entry.grants or entry.statements)
         if not self._is_last_entry_empty:
             self._charged_until = max(self._charged_until, expiry_time)
@@ -170,15 +189,16 @@ class Ledger:
     def pop_obsolete_entries(self, time: float) -> tuple[int, ...]:
         """Release expired grants, and return the entries that the next one makes obsolete."""
         # An entry that holds only the time and the attempts is superseded by the next one.
-        superseded = (self._expiry_times.pop()[0],) if self._is_last_entry_empty else ()
+        superseded = (self._entries.popitem()[0],) if self._is_last_entry_empty else ()
         self._is_last_entry_empty = False
-        expired = takewhile(lambda item: item[1] < time, self._expiry_times)
-        sequences = tuple(sequence for sequence, _ in islice(expired, MAX_DELETIONS_PER_ENTRY))
-        for _ in sequences:
-            self._expiry_times.popleft()
-        if sequences:
-            for grant_id in list(takewhile(lambda key: key[0] <= sequences[-1], self._open_grants)):
+        while self._grant_expiries and self._grant_expiries[0][0] < time:
+            for grant_id in self._list_open_grant_ids(heapq.heappop(self._grant_expiries)[1]):
                 self._release_grant(grant_id)
+        # Entries leave in order, because the statements of a later one close the grants of an earlier one.
+        obsolete = takewhile(lambda sequence: self._is_obsolete(sequence, time), self._entries)
+        sequences = tuple(islice(obsolete, MAX_DELETIONS_PER_ENTRY))
+        for sequence in sequences:
+            del self._entries[sequence]
         return sequences + superseded
 
     def get_usage(self, bank: str, time: float) -> int:
@@ -201,8 +221,8 @@ class Ledger:
         charges, window_seconds = list(self._metered[bank].charges), self._window_seconds
         if self._reserved[bank]:
             charges += [
-                (expiry_time - window_seconds, grant.reserved_bytes)
-                for sequence, expiry_time in accumulate(self._expiry_times, _delay_expiry)
+                (entry.expiry_time - window_seconds, grant.reserved_bytes)
+                for sequence, entry in self._entries.items()
                 if (grant := self._open_grants.get((sequence, bank)))
             ]
         window = SlidingWindow(window_seconds, sorted(charges))
@@ -241,11 +261,20 @@ class Ledger:
         # An upload that needs nearly the whole budget must stay possible, also after a few connections.
         return min(free_bytes, max(free_bytes - self._connection_reserve, CONNECTION_BURST_BYTES))
 
+    def _is_obsolete(self, sequence: int, time: float) -> bool:
+        """Return whether that entry has expired, or is a window old and has no grant that still matters."""
+        entry = self._entries[sequence]
+        if entry.expiry_time < time:
+            return True
+        run = None if entry.stream is None else self._runs.get(entry.stream)
+        is_round_open = bool(entry.banks and run and run.round == entry.round)
+        is_old = entry.time + self._window_seconds < time
+        return is_old and not (is_round_open or self._list_open_grant_ids(sequence))
+
+    def _list_open_grant_ids(self, sequence: int) -> list[tuple[int, str]]:
+        banks = self._entries[sequence].banks if sequence in self._entries else ()
+        return [(sequence, bank) for bank in banks if (sequence, bank) in self._open_grants]
+
     def _release_grant(self, grant_id: tuple[int, str]) -> None:
         if grant := self._open_grants.pop(grant_id, None):
             self._reserved[grant.bank] -= grant.reserved_bytes
-
-
-def _delay_expiry(previous: tuple[int, float], item: tuple[int, float]) -> tuple[int, float]:
-    """Return the sequence number and the expiry time of `item`, which cannot expire before `previous`."""
-    return item[0], max(previous[1], item[1])

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from fallowmere.runs.spec import Digest, RunId, RunName
+from fallowmere.runs.spec import Digest, KeyFingerprint, RunId, RunName
 from fallowmere.runs.status import RunStatus
 
 MIN_PERIOD_SECONDS = 1.0
@@ -24,6 +24,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
         parent: As submitted.
         parent_run: The run whose latest committed model it was submitted to continue from.
         schedule: The schedule that has submitted it, for the period with the index `period`.
+        bundle_key_fingerprint: That of the category key in the leader's bundle at the submission.
         stream: `CommitRecord.run_id`, once round 0 is committed.
         parent_version: The version that it began from.
         baseline_version: The version that was current when it began.
@@ -45,6 +46,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
     parent_run: RunId | None = None
     schedule: RunId | None = None
     period: int | None = None
+    bundle_key_fingerprint: KeyFingerprint | None = None
     stream: str | None = None
     parent_version: int | None = None
     baseline_version: int | None = None
@@ -64,6 +66,7 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
 
     Attributes:
         status: Running, paused or cancelled.
+        bundle_key_fingerprint: As in `RunEntry`.
         next_period: The index of the next run. It only grows, whatever the clock does.
         next_time: The Unix time from which that run is due.
         skipped_count: The periods without a run, because no server was up or the previous run was unfinished.
@@ -77,6 +80,7 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
     status: RunStatus = RunStatus.RUNNING
     spec_digest: Digest
     parent: ParentChoice = None
+    bundle_key_fingerprint: KeyFingerprint | None = None
     every_seconds: PeriodSeconds
     submit_time: float
     next_period: int = 0

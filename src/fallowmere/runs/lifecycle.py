@@ -23,6 +23,7 @@ def queue_run(
     parent_run: str | None = None,
     schedule: str | None = None,
     period: int | None = None,
+    bundle_key_fingerprint: int | None = None,
 ) -> ServiceState:
     """Add a run with the spec `spec_text` behind all others."""
     spec = decode_spec(spec_text)
@@ -35,6 +36,7 @@ def queue_run(
         parent_run=parent_run,
         schedule=schedule,
         period=period,
+        bundle_key_fingerprint=bundle_key_fingerprint,
         submit_time=now,
     )
     return state.put_spec(spec_text).put_run(entry)

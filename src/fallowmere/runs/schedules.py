@@ -36,7 +36,15 @@ def submit_period(state: ServiceState, schedule_id: str, now: float) -> ServiceS
     # A restored leader may start this period again, and the banks still know the lost run's id.
     run_id = compute_digest(f"{digest}/{now!r}".encode())[:RUN_ID_LENGTH]
     spec = replace(spec, id=run_id, training=training)
-    state = queue_run(state, encode_spec(spec), now, parent=entry.parent, schedule=entry.id, period=period)
+    state = queue_run(
+        state,
+        encode_spec(spec),
+        now,
+        parent=entry.parent,
+        schedule=entry.id,
+        period=period,
+        bundle_key_fingerprint=entry.bundle_key_fingerprint,
+    )
     return state.put_schedule(
         replace(
             entry,

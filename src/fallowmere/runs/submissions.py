@@ -58,7 +58,9 @@ def check_spec(spec: RunSpec, provisioned_model: str) -> None:
         raise InputError(f"the spec sets {', '.join(names)}, which the leader resolves when the run starts")
 
 
-def submit_run(state: ServiceState, request: SubmitRun, now: float) -> ServiceState:
+def submit_run(
+    state: ServiceState, request: SubmitRun, now: float, bundle_key_fingerprint: int | None = None
+) -> ServiceState:
     """Queue the run of `request`, or add its schedule and queue the first period. Raise `InputError`."""
     if is_repeated_submission(state, request):
         return state
@@ -66,12 +68,20 @@ def submit_run(state: ServiceState, request: SubmitRun, now: float) -> ServiceSt
     _check_parent(state, request)
     spec, text = request.spec, encode_spec(request.spec)
     if request.every_seconds is None:
-        return queue_run(state, text, now, parent=request.parent, parent_run=request.parent_run)
+        return queue_run(
+            state,
+            text,
+            now,
+            parent=request.parent,
+            parent_run=request.parent_run,
+            bundle_key_fingerprint=bundle_key_fingerprint,
+        )
     entry = ScheduleEntry(
         id=spec.id,
         name=spec.name,
         spec_digest=compute_spec_digest(text),
         parent=request.parent,
+        bundle_key_fingerprint=bundle_key_fingerprint,
         every_seconds=request.every_seconds,
         submit_time=now,
         next_time=now,
@@ -79,9 +89,12 @@ def submit_run(state: ServiceState, request: SubmitRun, now: float) -> ServiceSt
     return submit_period(state.put_spec(text).put_schedule(entry), entry.id, now)
 
 
-def inherit_key(spec: RunSpec, provisioned: RunSpec) -> RunSpec:
-    """Return `spec` with the category key of the coordinator's bundle, unless it declares one."""
-    if spec.is_key_declared:
+def inherit_key(spec: RunSpec, provisioned: RunSpec, bundle_key_fingerprint: int | None) -> RunSpec:
+    """Return `spec` with the category key of `provisioned`, the spec in the coordinator's bundle.
+
+    A key that `spec` declares holds until the bundle's is replaced, which had `bundle_key_fingerprint` then.
+    """
+    if spec.is_key_declared and provisioned.key_fingerprint == bundle_key_fingerprint:
         return spec
     return replace(
         spec, key_fingerprint=provisioned.key_fingerprint, is_key_declared=provisioned.is_key_declared

@@ -1,0 +1,17 @@
+# Stalls of the run service and its clients
+
+Found by independent testers and a reviewer (models).
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a run with `timeout_seconds = 86400`, another run waited three days for the budget of lost grants. | Grants expired only with their ledger entry, and entries only in order. | Each grant expires at its own time. An entry whose grants are closed and whose round has ended leaves after one window. | `tests/protocol/test_shared_ledger.py` |
+| 16,000 bank names of 200 bytes ended each leader. | The selection groups were one write of over 3 MiB. | A large value is written in parts, and one write then switches to them. | `test_selection_groups_above_the_limit_of_one_write_are_replaced_whole` |
+| A bank installed nothing while versions arrived faster than it exported them. | Each version cancelled the running export. | The export after a cancelled one outlasts newer versions for up to 15 minutes. A rollback still cancels it. | `tests/client/test_export_order.py` |
+| SIGTERM never ended a coordinator with a hung merge, and such merges could use up its threads. | The interpreter waits for its threads, and the pool had four more than the cores. | The process ends 5 s after the coordinator has stopped. The pool can grow to 256 threads. | `test_banks_score_with_the_network_while_the_trees_grow_and_a_hung_merge_is_cancelled` (SIGTERM only) |
+| A client without `--follow` exited for good when its run failed, so a resumed run lacked its quorum. | A failure was taken for final. | It waits. Only `simulate`, which has no operator, still ends. | `test_client_waits_for_a_failed_run_and_exits_for_a_cancelled_one` |
+| One failed fsync at a bank failed every later write. | The failed result was kept. | It is raised once. | `test_write_after_a_failed_sync_succeeds` |
+
+An unexpected exception in an index, a download or an export also no longer ends a following client.
+
+**Rejected.** Deleting ledger entries out of order: a new leader would reopen the grants that a deleted entry had closed. So a long-lived grant that is
+lost, or of a paused round, still keeps later entries stored until it expires. It holds up no budget but its own.
