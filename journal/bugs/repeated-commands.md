@@ -10,8 +10,15 @@ and `cancel` without an id, likewise chose their target anew, which could be a l
 **Fix.** The file that kept an unanswered submission's id now also keeps the unanswered request of these commands, and the repeat sends that
 (`reserve_request`). A resume of a finished run succeeds, and changes nothing.
 
+The leader also refuses a repeated submission whose run has already left the list, which would have run under its id again.
+
+**Related.** A run that began before a rollback to its parent still became current, because only a version that it had not compared was protected.
+Each promotion and rollback now marks the unfinished runs of that name (`is_overridden`), so this also holds if the operator returns to the version
+that the run has compared. A `resume` of a failed run no longer bypasses the limit of unfinished runs, or gives a schedule two.
+
 **Rejected.** Request ids that the leader remembers: a repeated `pause` would then return without pausing a run that was resumed in between.
 
 **Limit.** A repeat from another copy of the bundle, or from one that cannot be written, is a new command.
 
-**Tests.** The four `test_repeated_*` in `tests/control/test_retries.py`.
+**Tests.** The four `test_repeated_*` in `tests/control/test_retries.py`, `test_run_replaces_no_version_that_the_operator_has_made_current_since_it_began`, and two in
+`tests/coordinator/test_run_service.py`.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fallowmere.concurrency import open_task_group
 from fallowmere.coordinator import run_factory
 from fallowmere.coordinator.keys import read_groups, write_groups
+from fallowmere.coordinator.operator_requests import answer_request
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.run_index import RunIndex
 from fallowmere.coordinator.run_store import decode_state
@@ -21,7 +22,8 @@ from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.leadership import MAX_WRITE_BYTES
 from fallowmere.replication.replica import DataLostError
 from fallowmere.runs.catalog import decode_catalog
-from fallowmere.runs.lifecycle import control_run, record_commit
+from fallowmere.runs.lifecycle import control_run, fail_run, record_commit
+from fallowmere.runs.schedules import submit_period
 from fallowmere.runs.spec import encode_spec
 from fallowmere.runs.state import MAX_ENDED_RUN_COUNT
 from fallowmere.runs.status import RunEvent
@@ -180,6 +182,25 @@ async def test_run_that_is_paused_while_its_round_zero_is_written_keeps_its_secr
         assert deployment.discarded_streams == [run]
 
 
+async def test_failed_run_is_not_resumed_beside_the_next_run_of_its_schedule():
+    stored = create_service_with_version()
+    schedule = stored.submit_run(every_seconds=1e6)
+    run = stored.state.schedules[schedule].last_run
+    stored.apply_change(fail_run, run, "a cause", 0, stored.now)
+    stored.apply_change(submit_period, schedule, stored.now)
+    async with MemoryDeployment(stored).run_service() as service:
+        with pytest.raises(InputError, match="of its schedule is unfinished"):
+            await service.apply_event(run, RunEvent.RESUME)
+
+
+async def test_repeated_submission_is_refused_after_its_run_has_left_the_list():
+    stored = create_service_with_version()
+    async with (deployment := MemoryDeployment(stored)).run_service() as service:
+        # The index of `MemoryDeployment` has a round of every run.
+        with pytest.raises(InputError, match="an earlier attempt has made the run"):
+            await answer_request(service, deployment, stored.create_request())
+
+
 async def test_run_that_is_due_at_a_takeover_plans_only_once_the_ledger_is_loaded():
     stored = create_service_with_version()
     run, deployment = queue_run(stored), MemoryDeployment(stored)
@@ -223,6 +244,7 @@ async def test_parent_that_an_earlier_release_trained_may_have_another_key_than_
     with (
         mock.patch.multiple(RunFactory, _create_trainer=mock.DEFAULT, **steps),
         mock.patch.object(run_factory, "_compute_export_digest", return_value="a" * 64),
+        mock.patch.object(run_factory, "inherit_split", lambda schema, _: schema),
         mock.patch.object(run_factory, "adapt_parent") as adapt_parent,
     ):
         await RunFactory(mock.Mock(), replica, stored_run)._begin_run(entry, epoch)

@@ -4,7 +4,13 @@ import itertools
 
 from fallowmere.coordinator.run_store import decode_state, encode_changes
 from fallowmere.hashing import compute_digest
-from fallowmere.runs.lifecycle import import_run, record_commit, select_next_run, start_run
+from fallowmere.runs.lifecycle import (
+    apply_series_change,
+    import_run,
+    record_commit,
+    select_next_run,
+    start_run,
+)
 from fallowmere.runs.requests import SubmitRun
 from fallowmere.runs.spec import RunSpec, encode_spec
 from fallowmere.runs.state import ServiceState, complete_change, list_versions_without_spec
@@ -86,7 +92,7 @@ class StoredService:
 
     def change_series(self, method, number):
         series = getattr(self.state.models["default"], method)(number)
-        self.apply_change(ServiceState.put_series, series)
+        self.apply_change(apply_series_change, series)
 
 
 def create_service_with_version():

@@ -76,6 +76,20 @@ def test_run_that_began_before_a_rollback_does_not_undo_it():
     assert service.get_current_number() == 1
 
 
+@pytest.mark.parametrize(("parent", "promotes_again"), [(1, False), (2, True)])
+def test_run_replaces_no_version_that_the_operator_has_made_current_since_it_began(parent, promotes_again):
+    service = create_service_with_version()
+    service.finish_run(service.submit_run(parent="current"), describe_parent_gain(2))
+    run = service.submit_run(parent=parent)
+    service.change_series("roll_back_version", 2)
+    if promotes_again:
+        service.change_series("promote_version", 2)
+    queued = service.submit_run(parent="current")
+    service.finish_run(run, describe_parent_gain(5))
+    assert service.get_current_number() == parent
+    assert service.finish_run(queued, describe_parent_gain(5)).number == service.get_current_number()
+
+
 def test_extended_run_gives_another_version():
     service = create_service_with_version()
     service.apply_change(control_run, PROVISIONED_RUN, RunEvent.EXTEND, 9, service.now)

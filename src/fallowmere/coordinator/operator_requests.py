@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.service import RunService
+from fallowmere.errors import InputError
+from fallowmere.runs.lifecycle import apply_series_change
 from fallowmere.runs.requests import (
     ControlRun,
     ListRuns,
@@ -98,6 +100,8 @@ async def _submit_run(service: RunService, factory: RunFactory, request: SubmitR
     state = service.store.state
     if is_repeated_submission(state, request):
         return
+    if await service.has_begun(request.spec.id) and request.spec.id not in service.store.state.runs:
+        raise InputError(f"an earlier attempt has made the run {request.spec.id}, which has ended since")
     # The limits and the parent's number are refused before any model is built.
     submit_run(state, request, time.time())
     request = replace(request, spec=await factory.complete_submission(request, state))
@@ -109,6 +113,6 @@ async def _change_series(
     service: RunService, name: str, change: Callable[[ModelSeries], ModelSeries]
 ) -> ServiceStatus:
     def change_state(state: ServiceState) -> ServiceState:
-        return state.put_series(change(state.get_series(name)))
+        return apply_series_change(state, change(state.get_series(name)))
 
     return ServiceStatus(models=((await service.store.update_state(change_state)).models[name],))

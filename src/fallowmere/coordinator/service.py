@@ -41,6 +41,7 @@ from fallowmere.runs.lifecycle import (
 from fallowmere.runs.schedules import PeriodTimers, submit_period
 from fallowmere.runs.state import ServiceState, create_catalog
 from fallowmere.runs.status import RunEvent, RunStatus
+from fallowmere.runs.submissions import check_resume
 
 TAKEOVER_RETRY_SECONDS = 1.0
 # Aggregators discard the uploads of a run that the first directive lacks, so a new leader waits up to this
@@ -166,11 +167,21 @@ class RunService:
             self._stop_run(run)
         await run_to_completion(self._store_event(run, event))
 
+    async def has_begun(self, run: str) -> bool:
+        """Return whether the log has a round of `run`, which the store may no longer list."""
+        with suppress(RefusalError):
+            await self._index.get_record(run, 0)
+            return True
+        return False
+
     async def _store_event(self, run: str, event: RunEvent) -> None:
+        def change_status(state: ServiceState) -> ServiceState:
+            if event is RunEvent.RESUME:
+                check_resume(state, run)
+            return control_run(state, run, event, self._find_head_round(state, run), time.time())
+
         try:
-            await self.store.update_state(
-                lambda state: control_run(state, run, event, self._find_head_round(state, run), time.time())
-            )
+            await self.store.update_state(change_status)
         finally:
             self._stopped_runs -= Counter([run])
             self.store.changes.notify()

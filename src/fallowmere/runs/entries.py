@@ -28,6 +28,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
         stream: `CommitRecord.run_id`, once round 0 is committed.
         parent_version: The version that it began from.
         baseline_version: The version that was current when it began.
+        is_overridden: The operator has changed the current version since it began or was extended.
         last_round: The latest committed round when the status last changed.
         model_digest: That of the final model's blob, if it is finished.
         version: The number of the version that it has produced.
@@ -50,6 +51,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
     stream: str | None = None
     parent_version: int | None = None
     baseline_version: int | None = None
+    is_overridden: bool = False
     last_round: int | None = None
     model_digest: Digest | None = None
     version: int | None = None

@@ -9,6 +9,7 @@ from fallowmere.runs.promotion import add_version
 from fallowmere.runs.spec import RunSpec, compute_spec_digest, decode_spec, encode_spec
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.status import RunEvent, RunStatus, apply_event
+from fallowmere.runs.versions import ModelSeries
 
 MAX_RUNNING_RUN_COUNT = 4
 MAX_FAILURE_LENGTH = 500
@@ -114,6 +115,7 @@ def start_run(state: ServiceState, run_id: str, now: float, parent_round: int | 
             spec_digest=compute_spec_digest(text),
             parent_version=parent_version,
             baseline_version=current.number if current else None,
+            is_overridden=False,
             start_time=now,
         )
     )
@@ -137,13 +139,13 @@ def record_commit(
     state, number = add_version(state, entry, record, release)
     if is_interim:
         return state.put_run(replace(entry, interim_version=number))
-    entry = replace(entry, model_digest=record.model, version=number)
+    entry = replace(entry, model_digest=record.model, version=number, is_overridden=False)
     return _change_status(state, entry, RunEvent.FINISH, record.round, record.time)
 
 
 def restore_finished_run(state: ServiceState, run_id: str, head: CommitRecord, now: float) -> ServiceState:
     """Undo an extension of `run_id` that was withdrawn before it added a round to `head`."""
-    entry = replace(state.runs[run_id], model_digest=head.model)
+    entry = replace(state.runs[run_id], model_digest=head.model, is_overridden=False)
     return _change_status(state, entry, RunEvent.FINISH, head.round, now)
 
 
@@ -173,6 +175,15 @@ def control_run(
     if apply_event(entry.status, event) is entry.status:
         return state
     return _change_status(state, replace(entry, failure=None, model_digest=None), event, last_round, now)
+
+
+def apply_series_change(state: ServiceState, series: ModelSeries) -> ServiceState:
+    """Store `series` after an operator's promotion or rollback, which no earlier run may undo."""
+    if series.current_number != state.get_series(series.name).current_number:
+        for entry in state.runs.values():
+            if entry.name == series.name and entry.status not in (RunStatus.FINISHED, RunStatus.CANCELLED):
+                state = state.put_run(replace(entry, is_overridden=True))
+    return state.put_series(series)
 
 
 def _change_status(

@@ -65,10 +65,12 @@ def _decide_promotion(
     """`comparison` is that with the version `current`."""
     if current is None:
         return True, "it is the first version"
+    if current not in (entry.baseline_version, entry.version, entry.interim_version):
+        return False, f"version {current} became current after its run began, so they were not compared"
+    if entry.is_overridden:
+        return False, f"the operator made version {current} current after its run began"
     if current == entry.baseline_version:
         return judge_against_baseline(metrics, current, is_parent=current == entry.parent_version)
-    if current not in (entry.version, entry.interim_version):
-        return False, f"version {current} became current after its run began, so they were not compared"
     if comparison:
         return _judge_comparison(comparison)
     action = "completes" if current == entry.interim_version else "extends"

@@ -10,6 +10,7 @@ from fallowmere.runs.requests import SubmitRun
 from fallowmere.runs.schedules import submit_period
 from fallowmere.runs.spec import RunSpec, compute_spec_digest, encode_spec
 from fallowmere.runs.state import ServiceState
+from fallowmere.runs.status import RunStatus
 
 MAX_UNFINISHED_RUN_COUNT = 32
 MAX_SCHEDULE_COUNT = 16
@@ -101,11 +102,26 @@ def inherit_key(spec: RunSpec, provisioned: RunSpec, bundle_key_fingerprint: int
     )
 
 
-def _check_limits(state: ServiceState, request: SubmitRun) -> None:
+def check_resume(state: ServiceState, run_id: str) -> None:
+    """Raise `InputError` if `run_id` has failed, and there is no room for it among the unfinished runs."""
+    if (entry := state.get_run(run_id)).status is not RunStatus.FAILED:
+        return
+    for other in _check_unfinished_runs(state):
+        if entry.schedule is not None and other.schedule == entry.schedule:
+            raise InputError(f"run {other.id} of its schedule is unfinished; resume it after that has ended")
+
+
+def _check_unfinished_runs(state: ServiceState) -> list[RunEntry]:
+    """Return them, or raise `InputError` if there can be no further one."""
     runs = [entry for entry in state.runs.values() if not entry.status.has_ended]
-    schedules = [entry for entry in state.schedules.values() if not entry.status.has_ended]
     if len(runs) >= MAX_UNFINISHED_RUN_COUNT:
         raise InputError(f"there are {len(runs)} unfinished runs; the limit is {MAX_UNFINISHED_RUN_COUNT}")
+    return runs
+
+
+def _check_limits(state: ServiceState, request: SubmitRun) -> None:
+    runs = _check_unfinished_runs(state)
+    schedules = [entry for entry in state.schedules.values() if not entry.status.has_ended]
     if request.every_seconds is not None and len(schedules) >= MAX_SCHEDULE_COUNT:
         raise InputError(f"there are {len(schedules)} schedules; the limit is {MAX_SCHEDULE_COUNT}")
     names = {*state.models, *(entry.name for entry in runs), *(entry.name for entry in schedules)}
