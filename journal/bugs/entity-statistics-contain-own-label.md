@@ -17,12 +17,16 @@ trees learned to read that. Calibration, thresholds and `evaluate` scored the ba
 
 The two cases now give 155 alerts for 150, and 0.99 to 1.06 times the requested rate.
 
+**Bursts.** A second tester (a model) gave each compromised card four frauds within an hour. A training row then still read the other three, and new rows got a tenth of the alerts.
+With a declared `time`, `history_bins` also omits the entity's rows of a similar age, and they get 0.80 to 0.94. Without it, these tables are those of the second case, whose cards go on having
+frauds and which needs the higher threshold. No threshold suits both, so the export warns.
+
 **Rejected on paper.** Out-of-fold sums for the threshold have more variance than a new row's, which gets the mean over the folds. Removing the trusted rows from
 the history would remove most of its frauds beside an enriched trusted table.
 
 **Cost.** A bank's export with an entity grows by up to 9 bytes, plus one for each categorical column, for each of at most 564,000 training rows.
 
-**Open.** A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
+**Open.** The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
 still trains on the copy of a row that the other table holds out.
 
 **Tests.** `tests/stages/test_own_labels.py`, `test_row_without_its_copies_gets_the_columns_of_a_new_row`.

@@ -9,6 +9,7 @@ import pytest
 from fallowmere.api import load_scorer
 from fallowmere.data.files.snapshot import take_snapshot
 from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.serving.alerts import fit_threshold
 from fallowmere.serving.evaluate import EvaluationRows, select_held_out_rows
 from fallowmere.serving.export import export_model, load_export, read_export
 from fallowmere.training.quality import compute_bank_quality
@@ -60,6 +61,12 @@ def test_new_rows_get_the_requested_alerts_and_calibrated_scores(directory, expo
     scores = load_scorer(export_directory).score_rows(rows)[0]
     assert 0.75 < np.mean(scores >= read_export(export_directory).threshold) / ALERT_RATE < 1.25
     assert 0.75 < scores.sum() / rows["probability"].to_numpy().sum() < 1.25
+
+
+def test_threshold_from_training_rows_without_times_is_reported(directory, export_directory, caplog):
+    bank = dataclasses.replace(open_local_bank(directory), state_directory=directory.parent / "state")
+    fit_threshold(load_export(export_directory), bank, ALERT_RATE)
+    assert "no declared `time`" in caplog.text
 
 
 def test_held_out_rows_score_no_better_than_the_true_probabilities(directory, export_directory):

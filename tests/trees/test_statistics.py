@@ -3,11 +3,15 @@
 from dataclasses import astuple, replace
 
 import numpy as np
+import pytest
 
+from fallowmere.trees.binning import bin_numbers
+from fallowmere.trees.entity_bins import pack_history_bins, unpack_history_bins
 from fallowmere.trees.statistics import (
     EntityStatistics,
     History,
     choose_entity,
+    find_keys,
     measure_entity_gains,
 )
 
@@ -19,7 +23,8 @@ def draw_history(has_stolen_cards=True, row_count=20_000):
     hashes = rng.integers([3, 1000, 1000], size=(row_count, 3)).astype(np.uint32)
     rates = 0.01 + 0.05 * (hashes[:, CHANNEL] == 0) + 0.4 * has_stolen_cards * (hashes[:, CARD] < 30)
     frauds = (rng.random(row_count) < rates).astype(np.float32)
-    return History(hashes, frauds, np.ones_like(frauds), rng.permutation(row_count).astype(np.uint64))
+    keys = rng.permutation(row_count).astype(np.uint64)
+    return History(hashes, frauds, np.ones_like(frauds), keys, np.full_like(frauds, np.inf))
 
 
 def test_entity_is_the_column_whose_rare_values_predict_fraud():
@@ -52,6 +57,19 @@ def test_row_without_its_copies_gets_the_columns_of_a_new_row():
         history.hashes[[index]], copies=twice.sum_copies(history.keys[[index]])
     )
     np.testing.assert_allclose(actual, expected, atol=0.01)
+
+
+@pytest.mark.parametrize("is_burst", [True, False])
+def test_row_omits_the_frauds_of_its_burst_but_not_those_of_other_times(is_burst):
+    history, rng = draw_history(), np.random.default_rng(1)
+    cards, ages = history.hashes[:, CARD], rng.uniform(0, 90, len(history.keys))
+    is_stolen = (cards < 30) & (history.frauds > 0)
+    ages = np.where(is_stolen & is_burst, 3 * cards + ages / 90, ages)
+    history = replace(history, ages=ages.astype(np.float32))
+    packed = pack_history_bins(EntityStatistics.from_history(history, CARD), history)
+    keys, bins = unpack_history_bins(packed, 4)
+    card_bins = bins[find_keys(keys, history.keys[is_stolen])[0], CARD]
+    assert (np.median(card_bins) < bin_numbers(np.float32([0.3]))[0]) == is_burst
 
 
 def test_new_rows_get_the_history_of_their_card():

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.bilevel.problem import Vector
+from fallowmere.bilevel.problem import ENTITY_BINS, Vector
 from fallowmere.data.files.layout import TEST
 from fallowmere.data.files.snapshot import TableChangedError, TableSnapshot
 from fallowmere.data.files.watcher import read_complete_table, watch_bank_table
@@ -32,6 +32,12 @@ THRESHOLD_KEY, ALERT_RATE_KEY = "threshold", "alert_rate"
 MAX_THRESHOLD_ROW_COUNT = 1_000_000
 # The rate that a threshold gives new rows has a relative error of about 1 / sqrt(alerts): 14% at this count.
 MIN_ALERT_COUNT = 50
+# Without times, a card with one burst of frauds cannot be told from one whose frauds continue.
+_BURST_WARNING = (
+    "the threshold is taken from the training table, which has no declared `time`. If a card's frauds come "
+    "in bursts, new rows get far fewer alerts than alert_rate. Declare `time`, or add a test table of later "
+    "transactions"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -119,6 +125,8 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
         train = bank.open_data(model).train
         records = train.cache.read_records(MAX_THRESHOLD_ROW_COUNT)
         if len(records) > len(scores):
+            if ENTITY_BINS in model.parameters and not model.header.schema.time:
+                _logger.warning(_BURST_WARNING)
             parts = np.array_split(records, math.ceil(len(records) / SCORING_ROW_COUNT))
             scores = np.concatenate(
                 [score_rows(train.transform_records(part)) for part in parts], dtype=np.float32

@@ -52,11 +52,12 @@ def unpack_entity_bins(packed: NDArray[Any] | None, entity: int, column_count: i
 
 
 def pack_history_bins(statistics: EntityStatistics, history: History) -> NDArray[Any]:
-    """Return the keys and the bins of the rows of `history` whose bins change if they omit themselves."""
+    """Return the keys and the bins of the rows of `history` whose bins change without their burst."""
     keys, indices = np.unique(history.keys, return_index=True)
+    bursts = [history.sum_bursts(pairs)[indices] for pairs in create_pairs(history.hashes, statistics.entity)]
     new_bins, bins = (
         bin_numbers(statistics.compute_columns(history.hashes[indices], copies=copies))
-        for copies in (None, history.sum_copies(keys))
+        for copies in (None, np.maximum(bursts, history.sum_copies(keys)))
     )
     is_changed = (bins != new_bins).any(axis=1)
     packed = keys[is_changed].astype("<u8").tobytes(), bins[is_changed].tobytes()

@@ -16,6 +16,7 @@ from fallowmere.trees.kernels import Floats, Integers
 FOLD_COUNT = 3
 # More rows with equal features are different transactions, and one label hardly changes their statistics.
 MAX_COPY_COUNT = 4
+_BURST_SHARE = 0.04  # The longest burst, as a share of the history's duration.
 _PRIOR_FRAUD_COUNT = 1.0
 # With fewer rows outside its most frequent values, the trees read a column well enough as a category.
 _MIN_TAIL_SHARE = 0.1
@@ -33,12 +34,14 @@ class History:
         hashes: [row, categorical column] hashes of the values, not vocabulary ids.
         frauds: The number of frauds that each row stands for, out of `weights` rows.
         keys: Hashes of the rows' features. A copy of a row in any table has the same key.
+        ages: See `StratifiedRows.get_age_days`.
     """
 
     hashes: Words
     frauds: Floats
     weights: Floats
     keys: Keys
+    ages: Floats
 
     @cached_property
     def folds(self) -> Integers:
@@ -53,6 +56,24 @@ class History:
         positions, is_found = find_keys(distinct, keys)
         result = np.zeros((len(keys), 2), np.float32)
         result[is_found] = sums[positions]
+        return result
+
+    def sum_bursts(self, pairs: Keys) -> Floats:
+        """Return [row, 2]: the frauds and weights of the rows with the same of `pairs` and a similar age.
+
+        An entity's frauds come in bursts, and the history lacks the burst of a later row.
+        """
+        result, indices = np.zeros((len(pairs), 2), np.float32), np.flatnonzero(np.isfinite(self.ages))
+        ages = self.ages[indices].astype(np.float64)
+        if not len(ages) or not (span := np.ptp(np.quantile(ages, (0.01, 0.99)))):
+            return result
+        positions = np.unique(pairs[indices], return_inverse=True)[1] * 2 * np.ptp(ages) + ages
+        order, radius = np.argsort(positions), _BURST_SHARE * span
+        indices, positions = indices[order], positions[order]
+        values = np.column_stack([self.frauds[indices], self.weights[indices]])
+        sums = np.pad(values.cumsum(axis=0, dtype=np.float64), ((1, 0), (0, 0)))
+        starts, ends = np.searchsorted(positions, [positions - radius, positions + radius])
+        result[indices] = sums[ends] - sums[starts]
         return result
 
 
@@ -114,12 +135,12 @@ class EntityStatistics:
         """Return each pair's `log(frauds / expected frauds)`, and then the entity's log row count.
 
         Rows on which trees are trained need `folds`. Other rows that may be in the history need `copies`,
-        the result of `History.sum_copies`, to get the columns of a new row.
+        the result of `History.sum_copies` or one such array for each column, to get the columns of a new row.
         """
         pairs = zip(self.tables, create_pairs(hashes, self.entity), strict=True)
         sums = [table.get_sums(keys, FOLD_COUNT if folds is None else folds) for table, keys in pairs]
         if copies is not None:
-            sums = [(pair_sums - np.float32(1 - 1 / FOLD_COUNT) * copies).clip(0) for pair_sums in sums]
+            sums = list((np.array(sums) - np.float32(1 - 1 / FOLD_COUNT) * copies).clip(0))
         ratios = [_compute_log_ratios(pair_sums, self.fraud_rate) for pair_sums in sums]
         return np.column_stack([*ratios, np.log1p(sums[self.entity][:, 1]) - LOG_COUNT_OFFSET])
 

@@ -88,7 +88,12 @@ def label_fitted_rows(
         miss_rates[fraud_count : len(noisy)] = _add_delays(bank.train, noisy[fraud_count:], miss_rate)
     hashes, is_noisy = get_hashes(rows), slice(len(noisy))
     create_history: Callable[[], History] = partial(
-        History, hashes[is_noisy], (targets * weights)[is_noisy], noisy_weights, keys[is_noisy]
+        History,
+        hashes[is_noisy],
+        (targets * weights)[is_noisy],
+        noisy_weights,
+        keys[is_noisy],
+        bank.train.get_age_days(noisy),
     )
     if max_row_count < _MAX_HISTORY_ROW_COUNT and noisy_weights.max(initial=0) > 1:
         create_history = partial(_draw_history, bank.train, rows.source[:fraud_count], targets[:fraud_count])
@@ -139,7 +144,7 @@ def _draw_history(table: StratifiedRows, sources: NDArray[np.int64], posteriors:
     sums, counts = (np.bincount(indices, values, MAX_SOURCE_COUNT) for values in (posteriors, None))
     means = ((sums + 0.5) / (counts + 1)).astype(np.float32)
     frauds = rows.label * weights * means[rows.source % MAX_SOURCE_COUNT]
-    return History(get_hashes(rows), frauds, weights, compute_row_keys(rows))
+    return History(get_hashes(rows), frauds, weights, compute_row_keys(rows), table.get_age_days(records))
 
 
 def _compute_posteriors(
