@@ -14,6 +14,9 @@ histories that it continues, whatever the clocks say. A scheduled run's id inclu
 A run that was queued in the backup begins again under its id, with another stream. A following bank now sets its progress in the lost execution
 aside. Giving such runs new ids was rejected: a reboot of all replicas looks like a restore, and would rename every queued run.
 
+A second tester (a model) found one more use of the order of numbers: beside the exports of lost versions, a new version looked rolled back, so a head of
+a half-written table was never fitted again. Only versions that the catalog does not show to be lost count now (`tests/client/test_lost_versions.py`).
+
 **Limit.** If the replicas were also rebooted between the backup and the restore, neither history continues the other, and the revision decides. It
 follows the wall clock, so the restored leader's must not be behind the lost catalog's last change.
 

@@ -12,6 +12,10 @@ and `cancel` without an id, likewise chose their target anew, which could be a l
 
 The leader also refuses a repeated submission whose run has already left the list, which would have run under its id again.
 
+**A bug of that fix.** A second tester (a model) lost the answer to `model promote`, rolled back, and promoted a later version: the stored request replaced
+the new command. Any other command about the same model now discards it, and any other command about runs that of `pause`, `resume` or `cancel`.
+Commands about runs keep a model's request, because an operator may well pause the schedule before repeating a rollback.
+
 **Related.** A run that began before a rollback to its parent still became current, because only a version that it had not compared was protected.
 Each promotion and rollback now marks the unfinished runs of that name (`is_overridden`), so this also holds if the operator returns to the version
 that the run has compared. A `resume` of a failed run no longer bypasses the limit of unfinished runs, or gives a schedule two.

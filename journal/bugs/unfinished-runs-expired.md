@@ -19,6 +19,9 @@ record's model. `audit` no longer excuses the missing states of a run at its int
 8324d74 left no record of its deletions. `LogIndex.list_optional_blobs` replays its rule on the entries from before the upgrade: those states are kept
 and fetched where they exist, and otherwise do not count as missing.
 
+A second tester (a model) found that `audit` blamed an expired run whose round 0 a kept run shares, since it looked only for that state. It now also
+looks for the last deleted one. Another found that a refused extension loaded deleted states if the run had an abandoned round, which does not count.
+
 **Rejected.** A field in the next commit record is simpler, because the index then follows from the log alone. But an idle service commits nothing,
 so setting `finished_runs` would not free a full disk. One key a run would break the stated bound on keys; each key holds 256 runs.
 

@@ -1,8 +1,12 @@
 """Which runs' missing states `retention.finished_runs` can explain."""
 
+from unittest import mock
+
 import pytest
 
-from fallowmere.audit.durability import is_finished_run
+from fallowmere.audit.chain import Chain
+from fallowmere.audit.durability import check_blobs, is_finished_run
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.settings import CONVERGED_METRIC
 from fallowmere.runs.spec import encode_spec
 from tests.runs.states import PROVISIONED_RUN, create_spec
@@ -17,3 +21,16 @@ def test_only_a_final_model_finishes_a_run(model, has_converged, round_count, ex
     first = create_record(None, 1, "state", spec=encode_spec(create_spec(PROVISIONED_RUN)))
     head = create_record(first, 1, "state", model=model, metrics={CONVERGED_METRIC: has_converged})
     assert is_finished_run([first, head], round_count) == expected
+
+
+def test_expired_run_whose_initial_state_another_run_retains_is_no_loss(tmp_path):
+    (tmp_path / "blobs").mkdir()
+    for content in (b"initial", b"final"):
+        (tmp_path / "blobs" / compute_digest(content)).write_bytes(content)
+    initial, final, records = compute_digest(b"initial"), compute_digest(b"final"), [None]
+    for state in (initial, "deleted", final):
+        records.append(create_record(records[-1], 1, state, state, model=final if state == final else None))
+    chain, findings = Chain(records[1:], {"a": 3}, True, lambda: False), mock.MagicMock()
+    settings = mock.Mock(may_delete_finished_runs=True, list_retained_rounds=lambda _: [0, 1, 2])
+    check_blobs(chain, {"a": tmp_path}, settings, None, findings)
+    findings.add_absence.assert_not_called()

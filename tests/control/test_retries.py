@@ -26,6 +26,7 @@ from fallowmere.runs.requests import (
     SubmitRun,
 )
 from fallowmere.runs.status import RunEvent
+from fallowmere.runs.submissions import submit_run
 from fallowmere.transport.server import serve
 from tests.runs.states import create_service_with_version
 from tests.support.bundles import HOST, create_run, get_member_credentials
@@ -92,6 +93,8 @@ class LossyService(Service):
                 stored.change_series("promote_version", request.number)
             case RollBackVersion():
                 stored.change_series("roll_back_version", request.number)
+            case SubmitRun():
+                stored.apply_change(submit_run, request, stored.now)
             case ControlRun():
                 stored.apply_change(control_run, request.id, RunEvent(request.action), 0, stored.now)
         if not (isinstance(request, ListRuns) or self._has_lost_answer):
@@ -110,6 +113,7 @@ def test_repeated_rollback_goes_back_one_version_and_the_next_one_another(tmp_pa
         service.stored.change_series("promote_version", number)
     with pytest.raises(NoLeaderError):
         service.roll_back_model(None, version)
+    service.control_run("pause", service.stored.submit_run())
     assert service.roll_back_model("default", version).current_number == 2
     assert service.roll_back_model().current_number == 1
 
@@ -130,6 +134,27 @@ def test_repeated_cancel_ignores_a_later_run(tmp_path):
         service.control_run("cancel")
     later_run = service.stored.submit_run()
     assert (service.control_run("cancel").id, service.stored.get_status(later_run)) == (run, "running")
+
+
+@pytest.mark.parametrize("version", [None, 1])
+def test_promotion_after_another_command_for_its_model_is_no_repeat(tmp_path, version):
+    service = LossyService(tmp_path)
+    service.add_version()
+    with pytest.raises(NoLeaderError):
+        service.promote_version()
+    service.roll_back_model(None, version)
+    service.add_version()
+    assert service.promote_version().current_number == 3
+
+
+def test_cancel_after_a_submission_is_no_repeat(tmp_path):
+    service = LossyService(tmp_path)
+    service.stored.submit_run()
+    with pytest.raises(NoLeaderError):
+        service.control_run("cancel")
+    (tmp_path / "next.toml").write_text("")
+    run = service.submit_run(tmp_path / "next.toml").id
+    assert (service.control_run("cancel").id, service.stored.get_status(run)) == (run, "cancelled")
 
 
 def test_repeated_resume_succeeds_after_the_run_has_finished(tmp_path):

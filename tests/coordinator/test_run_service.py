@@ -18,11 +18,17 @@ from fallowmere.coordinator.run_store import decode_state
 from fallowmere.coordinator.service import RunService
 from fallowmere.errors import InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.protocol.settings import RetentionSettings
+from fallowmere.protocol.settings import (
+    ABANDONED_COUNT_METRIC,
+    BudgetSettings,
+    RetentionSettings,
+    RoundSettings,
+    resolve_policy,
+)
 from fallowmere.replication.leadership import MAX_WRITE_BYTES
 from fallowmere.replication.replica import DataLostError
 from fallowmere.runs.catalog import decode_catalog
-from fallowmere.runs.lifecycle import control_run, fail_run, record_commit
+from fallowmere.runs.lifecycle import control_run, fail_run, record_commit, refuse_extension
 from fallowmere.runs.schedules import submit_period
 from fallowmere.runs.spec import encode_spec
 from fallowmere.runs.state import MAX_ENDED_RUN_COUNT
@@ -249,6 +255,19 @@ async def test_parent_that_an_earlier_release_trained_may_have_another_key_than_
     ):
         await RunFactory(mock.Mock(), replica, stored_run)._begin_run(entry, epoch)
     assert adapt_parent.call_args.args[2] == 7
+
+
+async def test_run_whose_extension_was_refused_loads_no_state_also_after_an_abandoned_round():
+    stored = create_service_with_version()
+    stored.apply_change(refuse_extension, PROVISIONED_RUN, True)
+    head = create_record(None, 1, "state", round=9, model="model", metrics={ABANDONED_COUNT_METRIC: 1.0})
+    epoch = mock.Mock(leadership=mock.AsyncMock(**{"read_head.return_value": head}), store=stored)
+    policy = resolve_policy(RoundSettings(count=20), BudgetSettings(), job="job", bank_count=3)
+    create_committer = mock.AsyncMock(return_value=SimpleNamespace(policy=policy))
+    with mock.patch.multiple(RunFactory, _create_trainer=mock.DEFAULT, create_committer=create_committer):
+        factory = RunFactory(mock.Mock(), mock.Mock(), SimpleNamespace(spec=create_spec(PROVISIONED_RUN)))
+        committer, _ = await factory.load_run(stored.state.runs[PROVISIONED_RUN], epoch)
+    assert committer.policy.is_final_round(head.round, head.metrics)
 
 
 async def test_selection_groups_above_the_limit_of_one_write_are_replaced_whole():

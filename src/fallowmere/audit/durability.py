@@ -79,7 +79,11 @@ def check_blobs(
         elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
             rounds_by_blob[record.state] = record.round
     if settings.may_delete_finished_runs and is_finished_run(chain.records, round_count):
-        paths = (item / BLOB_DIRECTORY_NAME / chain.records[0].state for item in replica_directories.values())
+        # A run that is kept may have the same early states.
+        states = {record.state for record in (chain.records[0], *chain.records[-2:-1])}
+        paths = (
+            item / BLOB_DIRECTORY_NAME / state for item in replica_directories.values() for state in states
+        )
         if not all(path.exists() for path in paths):
             findings.add_gap("the states of a finished run, which retention.finished_runs may have deleted")
             rounds_by_blob = dict.fromkeys(chain.records[-1].blobs, head_round)

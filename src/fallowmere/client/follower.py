@@ -16,6 +16,7 @@ from fallowmere.client.export_order import ExportOrder
 from fallowmere.client.follower_state import FollowerStateFile
 from fallowmere.client.indexers import IndexerPool
 from fallowmere.client.model_store import VERSION_FILE_NAME, ModelStore
+from fallowmere.client.own_model import HEADS_DIRECTORY_NAME
 from fallowmere.client.own_run import back_up_category_key
 from fallowmere.client.process import open_bank_state
 from fallowmere.client.retention import delete_unused_files
@@ -306,7 +307,10 @@ def _discard_lost_execution(run: BankRun, stream: str) -> None:
     """
     if not run.is_provisioned and (progress := run.read_progress()) and run.find_conflict(progress, stream):
         delete_model_blob(run.directory)
-        archive_progress(run.directory, f"lost-{progress.run_id}")
+        label = f"lost-{progress.run_id}"
+        with suppress(FileNotFoundError):
+            (run.directory / HEADS_DIRECTORY_NAME).rename(run.directory / f"{HEADS_DIRECTORY_NAME}.{label}")
+        archive_progress(run.directory, label)
         log_event("execution_lost", run=run.id, run_id=progress.run_id, highest_round=progress.highest_round)
 
 

@@ -29,7 +29,7 @@ from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.memory import create_memory_file
 from fallowmere.protocol import participant
 from fallowmere.runs.approval import BUILTIN_MODELS
-from fallowmere.runs.catalog import CatalogVersion
+from fallowmere.runs.catalog import Catalog, CatalogVersion
 from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.tensor_files import SAFETENSORS_FILE_NAME
 
@@ -130,7 +130,11 @@ class VersionInstaller:
         A version that a rollback has restored keeps its head.
         """
         data_directory = self.run.node.require_data_directory()
-        is_latest = all(stored.record.number <= self.version.number for stored in self.store.list_versions())
+        catalog, records = (
+            self.session.catalog or Catalog(),
+            (item.record for item in self.store.list_versions()),
+        )
+        is_latest = not any(is_later_version(record, self.version.number, catalog) for record in records)
         signatures: list[str] = []
         unchanged_count = 0
         while (current := self.store.read_current()) and current.record.is_version(self._create_record()):
@@ -185,6 +189,14 @@ class VersionInstaller:
                 number=record.number,
                 label=record.label,
             )
+
+
+def is_later_version(record: VersionRecord, number: int, catalog: Catalog) -> bool:
+    """Return whether `record` follows the version `number`, and `catalog` does not show that it was lost."""
+    versions = (item for model in catalog.models if model.name == record.name for item in model.versions)
+    digests = {version.number: version.model_digest for version in versions}
+    is_listed = record.number <= max(digests, default=record.number)
+    return record.number > number and is_listed and digests.get(record.number, record.model) == record.model
 
 
 @asynccontextmanager

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fallowmere.config import NodeConfig
 from fallowmere.control.run_files import convert_period, load_submitted_spec
-from fallowmere.control.submission_ids import reserve_request, reserve_run_id
+from fallowmere.control.submission_ids import discard_requests, reserve_request, reserve_run_id
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import load_operator
@@ -33,6 +33,8 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 POLL_INTERVAL_SECONDS = 0.5
 MAX_LISTED_IDS = 8
 
+# The subject of the commands about runs. That of a model's commands is its name, which has no space.
+_RUNS_SUBJECT = "all runs"
 _INPUT_REASONS = frozenset({Reason.MALFORMED, Reason.OVERSIZED, Reason.CONFLICT, Reason.NOT_FOUND})
 
 
@@ -78,6 +80,7 @@ class Service:
             parent_run=None if parent_run is None else self._resolve_id(parent_run),
         )
         content = msgspec.json.encode(request, order="deterministic")
+        discard_requests(self._operator.state_directory, _RUNS_SUBJECT)
         with reserve_run_id(self._operator.state_directory, content) as run_id:
             status = self._send_request(replace(request, spec=replace(request.spec, id=run_id)))
         return get_entry(status, run_id)
@@ -100,6 +103,7 @@ class Service:
         """Apply `action` to `run_id`, which may be omitted if only one run or schedule has not ended."""
         with reserve_request(
             self._operator.state_directory,
+            _RUNS_SUBJECT,
             (action, run_id),
             lambda: requests.ControlRun(self._resolve_id(run_id), action),
         ) as request:
@@ -143,27 +147,27 @@ class Service:
     def promote_version(self, name: str | None = None, version: int | None = None) -> ModelSeries:
         """Make `version`, by default the latest, current at every bank, whatever its evaluation found."""
         series = self.get_model(name)
-        if version is None:
-            return self._change_model_once(requests.PromoteVersion(series.name, series.next_number - 1))
-        number = convert_argument(version, int, "version")
-        return self._send_request(requests.PromoteVersion(series.name, number)).models[0]
+        number = series.next_number - 1 if version is None else convert_argument(version, int, "version")
+        return self._change_model(requests.PromoteVersion(series.name, number), version)
 
     def roll_back_model(self, name: str | None = None, version: int | None = None) -> ModelSeries:
         """Return every bank to `version`, by default the one that was current before the current one."""
         series = self.get_model(name)
         if (current_number := series.current_number) is None:
             raise InputError(f"model {series.name!r} has no current version")
-        request = requests.RollBackVersion(series.name, current_number)
-        if version is None:
-            return self._change_model_once(request)
-        if series.promotions[-2:-1] == (version,):
-            return self._send_request(request).models[0]
+        if version is None or series.promotions[-2:-1] == (version,):
+            return self._change_model(requests.RollBackVersion(series.name, current_number), version)
         return self.promote_version(series.name, version)
 
-    def _change_model_once(self, request: requests.PromoteVersion | requests.RollBackVersion) -> ModelSeries:
-        """Send `request`, or in its place an unanswered one of its type for that model."""
-        command = type(request).__name__, request.name
-        with reserve_request(self._operator.state_directory, command, lambda: request) as reserved:
+    def _change_model(
+        self, request: requests.PromoteVersion | requests.RollBackVersion, version: int | None
+    ) -> ModelSeries:
+        """Send `request`, or the unanswered one of the same command if that names no `version`."""
+        directory, command = self._operator.state_directory, type(request).__name__
+        if version is not None:
+            discard_requests(directory, request.name)
+            return self._send_request(request).models[0]
+        with reserve_request(directory, request.name, command, lambda: request) as reserved:
             return self._send_request(reserved).models[0]
 
     def _resolve_id(self, prefix: str | None) -> str:

@@ -21,19 +21,22 @@ RETRY_WINDOW_SECONDS = 3600.0
 @contextmanager
 def reserve_run_id(state_directory: Path, request: bytes) -> Iterator[str]:
     """Yield the id for `request`, and keep it for the next equal request unless the leader has answered."""
-    with _reserve_file(state_directory, request) as path:
+    with _reserve_file(state_directory, compute_digest(request)) as path:
         yield path.suffix[1:]
 
 
 @contextmanager
 def reserve_request(
-    state_directory: Path, command: tuple[object, ...], create_request: Callable[[], OperatorRequest]
+    state_directory: Path, subject: str, command: object, create_request: Callable[[], OperatorRequest]
 ) -> Iterator[OperatorRequest]:
     """Yield the unanswered request of an equal `command`, or else the result of `create_request`.
 
-    That result depends on the leader's state, which the first attempt may have changed.
+    That result depends on the leader's state, which the first attempt may have changed. Any other command
+    about `subject` in between shows that the operator has gone on, so that this one is no repeat.
     """
-    with _reserve_file(state_directory, msgspec.json.encode(command)) as path:
+    name = f"{compute_digest(subject.encode())}-{compute_digest(msgspec.json.encode(command))}"
+    discard_requests(state_directory, subject, kept_name=name)
+    with _reserve_file(state_directory, name) as path:
         try:
             request: OperatorRequest = msgspec.json.decode(path.read_bytes(), type=OperatorRequest)
         except (OSError, msgspec.DecodeError):
@@ -43,21 +46,31 @@ def reserve_request(
         yield request
 
 
+def discard_requests(state_directory: Path, subject: str, kept_name: str = "") -> None:
+    """Forget the unanswered requests about `subject`, except those in the files with the stem `kept_name`."""
+    with suppress(OSError):
+        for path in (state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(
+            f"{compute_digest(subject.encode())}-*"
+        ):
+            if path.stem != kept_name:
+                _delete_file(path)
+
+
 @contextmanager
-def _reserve_file(state_directory: Path, command: bytes) -> Iterator[Path]:
-    """Yield the file `DIGEST.ID`, which stands for `command` until the leader has answered.
+def _reserve_file(state_directory: Path, name: str) -> Iterator[Path]:
+    """Yield the file `NAME.ID`, which stands for a command until the leader has answered.
 
     Its process holds a lock on it, so equal commands at the same time get different files.
     """
-    directory, digest = state_directory / SUBMISSIONS_DIRECTORY_NAME, compute_digest(command)
-    new_path = directory / f"{digest}.{draw_run_id()}"
+    directory = state_directory / SUBMISSIONS_DIRECTORY_NAME
+    new_path = directory / f"{name}.{draw_run_id()}"
     with suppress(OSError):
         for path in directory.glob("*"):
             if time.time() - path.stat().st_mtime > RETRY_WINDOW_SECONDS:
                 path.unlink()
     with ExitStack() as stack:
         path = next(
-            (path for path in sorted(directory.glob(f"{digest}.*")) if _lock_file(stack, path, "r")), new_path
+            (path for path in sorted(directory.glob(f"{name}.*")) if _lock_file(stack, path, "r")), new_path
         )
         if path is new_path:
             # The bundle may be read-only.
