@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from fallowmere.bilevel.default.census import LOG_FACTOR_DEVIATION, Census
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
 from fallowmere.codec.layout import Segment
 from fallowmere.masking.masked_sum import UploadSum
@@ -98,8 +99,7 @@ class TreePlanningServer:
             for factor in (1, _EXTENSION_FACTOR)
         )
         is_first = is_first_revision(state.arrays)
-        min_fraud_count = _FIRST_MIN_FRAUD_COUNT if is_first else MIN_FRAUD_COUNT
-        if round_count < MIN_ROUND_COUNT or census.example_count < min_fraud_count:
+        if round_count < MIN_ROUND_COUNT or not has_enough_frauds(census, is_first):
             return result
         if not is_first:
             if (
@@ -143,3 +143,12 @@ def revise_rounds(stage: TreeState, estimate: GainEstimate) -> TreeState | None:
         spare_round_count=stage.spare_round_count + int(_SPARE_ROUND_SHARE * added_count),
         gain_test=replace(stage.gain_test, max_round_count=0),
     )
+
+
+def has_enough_frauds(census: Census, is_first: bool) -> bool:
+    """Return whether a run grows trees. `is_first` says whether it has the first revision of the rules."""
+    if not is_first:
+        return census.example_count >= MIN_FRAUD_COUNT
+    # So high a limit is within the error of the banks' secret factors, which must not decide.
+    log_error = LOG_FACTOR_DEVIATION / math.sqrt(max(census.contribution_count, 1))
+    return census.example_count * math.exp(2 * log_error) >= _FIRST_MIN_FRAUD_COUNT
