@@ -7,6 +7,7 @@ from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.stages.schedule import RESTART_METRIC
+from fallowmere.stages.states import EvaluationState
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from tests.stages.test_evaluation import finish_run
@@ -57,3 +58,15 @@ def test_only_a_small_consortium_clears_all_but_its_large_effects(parent, tmp_pa
 )
 def test_only_a_large_consortium_restarts_without_all_banks(bank_count, model_bank_count, is_enough):
     assert restart.has_enough_banks(bank_count, model_bank_count) == is_enough
+
+
+@pytest.mark.parametrize("is_bank_lost", [False, True])
+def test_restart_replaces_no_parent_if_a_bank_goes_down_after_it(parent, tmp_path, is_bank_lost):
+    simulator = create_simulator(tmp_path / "data", 1, parent=parent, is_masked=True)
+    while not simulator.run_round(simulator.bank_ids).get(RESTART_METRIC):
+        assert simulator.round < 5
+    while not isinstance(stage := simulator.state.stage, EvaluationState):
+        # No round has all banks.
+        absent_id = simulator.bank_ids[0 if is_bank_lost else simulator.round % 3]
+        simulator.run_round([name for name in simulator.bank_ids if name != absent_id])
+    assert (stage.lacks_banks is True) == is_bank_lost

@@ -22,6 +22,7 @@ from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.privacy.frozen_tables import remove_table_updates
+from fallowmere.stages import presence
 from fallowmere.stages.interface import NUMERICAL_ERRORS, Bank, BankTask, RunState, StageResult, StageView
 from fallowmere.stages.row_sketch import add_row_sketch
 from fallowmere.stages.states import TrainingState
@@ -36,9 +37,13 @@ class BilevelServer:
     algorithm: Algorithm
     bits: UploadBits
 
-    def create_segments(self, state: RunState) -> tuple[Segment, ...]:
+    def create_segments(self, state: RunState, counts_presence: bool = False) -> tuple[Segment, ...]:
         """Return the segments that the algorithm declares, under the limits that earlier rounds measured."""
-        return create_segments(self.algorithm.get_upload_sizes(state.arrays), state.limits, self.bits)
+        declarations = {
+            **self.algorithm.get_upload_sizes(state.arrays),
+            **(presence.SEGMENTS if counts_presence else {}),
+        }
+        return create_segments(declarations, state.limits, self.bits)
 
     def create_view(self, state: RunState) -> StageView:
         """Return the algorithm's view."""
@@ -48,18 +53,20 @@ class BilevelServer:
 
     def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Take the algorithm's step, unless the banks' norms make `total` unusable."""
-        declarations = self.algorithm.get_upload_sizes(state.arrays)
+        declarations = {**self.algorithm.get_upload_sizes(state.arrays), **presence.SEGMENTS}
         limits, is_usable, clipped_count = assess_sum(declarations, state.limits, total)
         metrics = {"clipped_count": float(clipped_count)}
         skipped = StageResult(TrainingState(), limits=limits, metrics=metrics, is_applied=False)
         if not is_usable or not total.payload_count:
             return skipped
         try:
-            changes, values = self.algorithm.update_server(state.arrays, total.decode(), total.payload_count)
+            sums = total.decode()
+            changes, values = self.algorithm.update_server(state.arrays, sums, total.payload_count)
         except NUMERICAL_ERRORS as error:
             log_event("merge_not_finite", base_round=state.round, cause=repr(error))
             return skipped
         metrics = metrics | {name: float(value) for name, value in values.items() if math.isfinite(value)}
+        changes = {**changes, **presence.update_counts(state.arrays, sums, total)}
         return StageResult(TrainingState(), changes, limits=limits, metrics=metrics)
 
 
@@ -94,7 +101,7 @@ class BilevelBank:
                 "are not trained further: their updates would reveal labels. A cold start trains them."
             )
             upload = remove_table_updates(upload)
-        return add_row_sketch(bank, task, upload, private)
+        return presence.report_presence(task, *add_row_sketch(bank, task, upload, private))
 
 
 def _report_earlier_key(bank: Bank, scaling: Scaling) -> None:

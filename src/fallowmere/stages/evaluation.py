@@ -56,7 +56,7 @@ from fallowmere.models.fraud.evaluation import (
 from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
-from fallowmere.stages import mixture, paired_losses, trusted_correction
+from fallowmere.stages import mixture, paired_losses, presence, trusted_correction
 from fallowmere.stages.baseline import (
     BASELINE,
     MISSING_BANK_METRIC,
@@ -275,7 +275,7 @@ class EvaluationServer:
         losses = paired_losses.summarize_losses(sums, 1)
         figures = {"baseline_bank_count": float(losses.bank_count)}
         if not is_first_revision(state.arrays):
-            run_count = self.algorithm.get_progress(state.arrays)[2].bank_count
+            run_count = _count_banks(self.algorithm, state.arrays)
             bank_count = max(run_count, get_scalar(state.arrays, restart.PARENT_BANK_COUNT, 0.0))
             baseline_count = read_bank_count(state.arrays[BASELINE])
             if not restart.has_enough_banks(bank_count, baseline_count):
@@ -344,9 +344,13 @@ def _has_new_rows(arrays: Arrays, training: TrainingState) -> bool:
     return restart.is_restarted(arrays) and restart.has_parent_sketch(arrays) and not training.evaluated_round
 
 
+def _count_banks(algorithm: Fallowmere, arrays: Arrays) -> float:
+    return presence.count_present_banks(arrays, algorithm.get_progress(arrays)[2].bank_count)
+
+
 def _compute_bank_ratio(algorithm: Fallowmere, arrays: Arrays, model: Arrays) -> float:
     """Return the run's number of banks over that of `model`, or 1 if either is unknown."""
-    run_count, model_count = algorithm.get_progress(arrays)[2].bank_count, get_scalar(model, BANK_COUNT)
+    run_count, model_count = _count_banks(algorithm, arrays), get_scalar(model, BANK_COUNT)
     return run_count / model_count if run_count and model_count else 1.0
 
 

@@ -13,6 +13,7 @@ from fallowmere.codec.layout import Segment
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.models.model import Model
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
+from fallowmere.stages import presence
 from fallowmere.stages.baseline import BASELINE
 from fallowmere.stages.bilevel import BilevelServer
 from fallowmere.stages.candidates import (
@@ -46,8 +47,15 @@ class EvaluatedTrainingServer:
     round_count: int | None
 
     def create_segments(self, state: RunState) -> tuple[Segment, ...]:
-        """Return the algorithm's segments."""
-        return self.training.create_segments(state)
+        """Return the algorithm's segments. Late in a run that may replace a model, they count its banks."""
+        step_count, horizon, census = self.algorithm.get_progress(state.arrays)
+        counts_presence = (
+            (has_array(state.arrays, DELIVERED) or BASELINE in state.arrays)
+            and not is_first_revision(state.arrays)
+            and 0 < census.bank_count <= restart.PRESENCE_BANK_COUNTS[0]
+            and step_count >= presence.START_SHARE * min(horizon, self.round_count or horizon)
+        )
+        return self.training.create_segments(state, counts_presence)
 
     def create_view(self, state: RunState) -> StageView:
         """Return the algorithm's view. Checkpoints are not downloaded before the evaluation."""
