@@ -20,6 +20,10 @@ In `benchmarks.learning.retraining`, continuing cost the absent bank 34%, 26% an
 A cold start that lacks banks is not promoted. Of up to 50 banks none may be absent; the allowance grows to a fifth at 300, where one bank shapes little and some are always down.
 Those two numbers are a judgement, and not measured.
 
+A bank can also go down after the restart. Up to 50 banks are therefore counted again in the last 40% of the training, each once. The contributors of one round would not do: with dropouts, no round has all.
+
+**Limits.** Banks are counted and not named, so a new bank hides an absent one. A bank that goes down only for the trees is not noticed.
+
 **Cost.** The network does not improve while a bank is down. A model cannot tell an absent bank from one that has left, so its count of banks falls by a tenth of the absent
 ones in each run. One bank is given up after seven runs.
 

@@ -61,6 +61,7 @@ def create_round_context(
         view.private_prior.head_precision,
         inner,
         revision,
+        median_disagreement=view.median_disagreement,
     )
 
 
@@ -113,6 +114,9 @@ def run_local_steps(
             objective.private[name] -= step
 
     vote, weight = report_disagreement(objective.disagreement, view.median_disagreement)
+    if (objective.trusted_disagreement or 0) > (objective.disagreement or 0):
+        # If most banks' trusted rows contradict the model, the median rises until they count again.
+        vote = report_disagreement(objective.trusted_disagreement, view.median_disagreement)[0]
     mean, momentum = np.mean(directions, axis=0), np.float32(options.direction_momentum)
     count = max(objective.total_example_count, 1)
     size_factor = math.sqrt(count / max(view.full_weight_count or 0, count))

@@ -63,6 +63,7 @@ class GradientObjective:
         self.secret_seed = getattr(problem, "secret_seed", 0)
         self.data_version = self.secret_seed % 2**24
         self.disagreement: float | None = None
+        self.trusted_disagreement: float | None = None
         self.table_rows: Mapping[str, NDArray[np.intp]] = dict.fromkeys(context.tables, self._list_rows())
         self.prior_direction = np.zeros(1 + context.offset_means.size, np.float32)
         self.private: Arrays = {}

@@ -31,6 +31,7 @@ class RoundContext:
         private: The objective's `private` arrays after the bank's last round, or none if they are stale.
         revision: The revision of the method with which the run began.
         members: The MEMBER_BLOCKS of a delivered mixture. Training rounds have none.
+        median_disagreement: See `fallowmere.bilevel.default.outliers`. By default no table is an outlier.
     """
 
     head: HeadMode
@@ -43,6 +44,7 @@ class RoundContext:
     private: Arrays
     revision: int = CURRENT_REVISION
     members: Arrays = field(default_factory=dict)
+    median_disagreement: float = 1.0
 
 
 class Directions(NamedTuple):
@@ -68,7 +70,8 @@ class Objective(Protocol):
         example_count, total_example_count: The distinct examples in this round, and at the bank.
         secret_seed: A number that is the same in each round, and that only the bank knows.
         data_version: A number below 2**24 that changes when the held-out examples do.
-        disagreement: See `fallowmere.bilevel.default.outliers`.
+        disagreement, trusted_disagreement: See `fallowmere.bilevel.default.outliers`. The directions omit
+            trusted rows that are an outlier.
         table_rows: The ascending rows of each table that the batches read.
         private: The bank's own part of the inner solution and of the auxiliary vector. Updated in place.
         prior_direction: How to raise the evidence for the private parameters: the change of the logarithm of
@@ -80,6 +83,7 @@ class Objective(Protocol):
     secret_seed: int
     data_version: int
     disagreement: float | None
+    trusted_disagreement: float | None
     table_rows: Mapping[str, NDArray[np.intp]]
     private: Arrays
     prior_direction: Vector

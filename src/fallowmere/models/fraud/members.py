@@ -114,6 +114,7 @@ class EnsembleObjective:
         self.total_example_count = members[0].total_example_count
         self.secret_seed, self.data_version = members[0].secret_seed, members[0].data_version
         self.disagreement = members[0].disagreement
+        self.trusted_disagreement = members[0].trusted_disagreement
         self.prior_direction: Vector = np.mean([member.prior_direction for member in members], axis=0)
         self.private = _join_groups([member.private for member in members])
         self.table_rows = {

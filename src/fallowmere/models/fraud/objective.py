@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.default.objective import SECOND_REVISION, Directions, RoundContext
+from fallowmere.bilevel.default.outliers import measure_disagreement, report_disagreement
 from fallowmere.bilevel.optimizers import clip_in_place
 from fallowmere.bilevel.problem import (
     AUXILIARY,
@@ -162,7 +163,6 @@ class FraudObjective:
         self._fit = fit = fit_private(self._rows, noisy, batches, point, context, FIT_ITERATIONS)
         self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
         self.table_rows = self._rows.table_rows
-        has_evidence = len(noisy.sources) and trusted.fraud_count
         # One pass serves the trusted rows and, for the sources' gradients, the fraud labels before them.
         rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
         outputs = self._run_forward(point, rows)
@@ -170,10 +170,13 @@ class FraudObjective:
         if context.revision > SECOND_REVISION and trusted.fraud_count:
             logits = fit.compute_fraud_logits(trusted_outputs, self._own)
             self._trusted_bias = np.float32(trusted.fit_bias(logits, fit.precision))
+        self.trusted_disagreement = self._measure_trusted_disagreement(point, trusted_outputs)
+        trusted.weight = report_disagreement(self.trusted_disagreement, context.median_disagreement)[1]
         self._has_absorbed_segment = bool(self._trusted_bias) and not np.ptp(trusted.rows.segment)
         self.prior_direction = fit.compute_prior_direction(context)
         self.prior_direction[1 + RATE_INDEX] = RATE_STEP * self._compare_fraud_counts(trusted_outputs)
         self.disagreement = fit.disagreement
+        has_evidence = len(noisy.sources) and trusted.fraud_count and trusted.weight > 0.5
         self._source_gradients = (
             self._compute_source_gradients(point, rows, outputs) if has_evidence else None
         )
@@ -252,6 +255,12 @@ class FraudObjective:
     @property
     def _own(self) -> Vector:
         return self.private.get(HEAD, self.private[OFFSETS])
+
+    def _measure_trusted_disagreement(self, point: Arrays, outputs: Outputs) -> float | None:
+        if not self._trusted.fraud_count:
+            return None
+        logits = self._compute_trusted_logits(outputs) + point[CORRECTION] @ outputs.get_correction_inputs(0)
+        return measure_disagreement(outputs.features[:-1], logits, self._trusted.rows.label)
 
     def _compare_fraud_counts(self, trusted_outputs: Outputs) -> int:
         """Return the sign of the trusted frauds minus a secret draw of their predicted number.

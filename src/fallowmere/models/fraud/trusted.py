@@ -14,12 +14,16 @@ MIN_SIGNAL_COUNT = 5  # With at most this many frauds, the variance is so uncert
 
 
 class TrustedSample:
-    """Distinct trusted rows, frauds first. There are none if a class is missing."""
+    """Distinct trusted rows, frauds first. There are none if a class is missing.
+
+    Attributes:
+        weight: The factor on `compute_gradient`. It is about 0 if the table contradicts the other banks'.
+    """
 
     def __init__(self, table: StratifiedRows, rng: np.random.Generator) -> None:
         counts = [min(count, MAX_CLASS_ROW_COUNT) for count in (table.positive_count, table.negative_count)]
         self.rows: Rows = table.sample(rng, *(counts if all(counts) else (0, 0)))
-        self.fraud_count = float(self.rows.label.sum())
+        self.fraud_count, self.weight = float(self.rows.label.sum()), 1.0
         self._drawn_share = self.fraud_count / table.positive_count if self.fraud_count else 1
         # The number of the table's rows for which each row stands.
         weights = np.divide([table.negative_count, table.positive_count], np.maximum(counts[::-1], 1))
@@ -37,7 +41,7 @@ class TrustedSample:
         """Return the gradient for `logits`. `precision` is the share of frauds among the fraud labels."""
         weight = LEGITIMATE_MASS / precision * self.fraud_count / max(len(self.rows) - self.fraud_count, 1)
         weights: Vector = np.where(labels, np.float32(1), np.float32(weight))
-        return weights * (apply_sigmoid(logits) - labels)
+        return np.float32(self.weight) * weights * (apply_sigmoid(logits) - labels)
 
     def fit_bias(self, logits: Vector, precision: float) -> float:
         """Return the posterior mode of a shift of the `logits` of `rows`.
