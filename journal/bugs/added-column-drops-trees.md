@@ -11,7 +11,8 @@ run grows no trees. A baseline with other columns was left out. The promotion th
 
 - Only the step `baseline` decides a promotion. The baseline gets the appended columns in the same way as the parent.
 - Trees are renumbered for the new columns and ids, instead of removed.
-- An appended column makes all rows new, so the run restarts and learns it.
+- An appended column makes all rows new, so the run restarts and learns it. So does another `source` or `label_delay_days`. Repaired categories and legitimate
+  rows still count as fitted, and need a cold start.
 - Trees that a run cannot read, those of a bank's export or of a replaced key, leave their weight in the state. Even a frozen run then grows new ones.
 - New trees that cannot be weighted, for lack of frauds, no longer delete the parent's.
 

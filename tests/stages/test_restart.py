@@ -14,18 +14,25 @@ from tests.stages.test_evaluation import finish_run
 from tests.support.frame_banks import write_banks
 
 
-def create_simulator(directory, seed, **arguments):
+def create_simulator(directory, seed, source="source", **arguments):
     def create_columns(rng, table_name, row_count):
         amounts, merchants = rng.standard_normal(row_count), rng.integers(100, size=row_count)
         logits = -3.5 + amounts + (merchants % 5 == 1) + 6 * (merchants == 0)
         return {
             "amount": amounts,
             "merchant": merchants,
+            "reviewer": merchants % 2,
             "label": rng.random(row_count) < apply_sigmoid(logits),
         }
 
     write_banks(
-        directory, create_columns, (8000, 500, 10), seed, numeric=("amount",), categorical=("merchant",)
+        directory,
+        create_columns,
+        (8000, 500, 10),
+        seed,
+        numeric=("amount",),
+        categorical=("merchant",),
+        source=source,
     )
     return Simulator(TrainingSettings(), directory, directory.with_suffix(".cache"), **arguments)
 
@@ -70,3 +77,11 @@ def test_restart_replaces_no_parent_if_a_bank_goes_down_after_it(parent, tmp_pat
         absent_id = simulator.bank_ids[0 if is_bank_lost else simulator.round % 3]
         simulator.run_round([name for name in simulator.bank_ids if name != absent_id])
     assert (stage.lacks_banks is True) == is_bank_lost
+
+
+@pytest.mark.parametrize(("source", "is_restarted"), [("source", False), ("reviewer", True)])
+def test_same_rows_are_new_under_another_source_column(parent, tmp_path, source, is_restarted):
+    simulator = create_simulator(tmp_path / "data", 0, source, parent=parent)
+    for _ in range(3):
+        simulator.run_round(simulator.bank_ids)
+    assert restart.is_restarted(simulator.state.get_arrays()) == is_restarted

@@ -6,6 +6,7 @@ from typing import cast
 import msgspec
 import numpy as np
 
+from fallowmere.bilevel.default.restart import clear_sketch_rows
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, FOREST, ROW_SKETCH, Matrix, Vector
 from fallowmere.data.encoding.added_columns import add_columns
 from fallowmere.data.schema import Schema
@@ -76,8 +77,8 @@ def _add_columns(model: SharedModel, schema: Schema) -> SharedModel:
             scaling = dataclasses.replace(scaling, vocabulary=shift_base_ids(scaling.vocabulary, shift))
     if FOREST in parameters:
         parameters[FOREST] = widen_forest(parameters[FOREST], header.schema, schema)
-    if ROW_SKETCH in parameters:  # The model has fitted no row with these columns. The bank count stays.
-        parameters[ROW_SKETCH] = np.pad(parameters[ROW_SKETCH][-1:], (parameters[ROW_SKETCH].size - 1, 0))
+    if ROW_SKETCH in parameters:  # The model has fitted no row with these columns.
+        parameters[ROW_SKETCH] = clear_sketch_rows(parameters[ROW_SKETCH])
     return SharedModel(
         msgspec.structs.replace(header, schema=schema, dimensions=dimensions), parameters, scaling
     )

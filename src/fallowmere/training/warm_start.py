@@ -9,7 +9,7 @@ import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
-from fallowmere.bilevel.default.restart import PARENT_SKETCH, has_parent_sketch
+from fallowmere.bilevel.default.restart import PARENT_SKETCH, clear_sketch_rows, has_parent_sketch
 from fallowmere.bilevel.default.row_sketch import create_empty_sketch
 from fallowmere.bilevel.problem import (
     BANK_COUNT,
@@ -280,6 +280,13 @@ def _read_tensors(parent: Parent, schema: Schema) -> Arrays:
             )
     if metadata.get(FORMAT_VERSION_KEY) == "1":
         tensors[SCALING_PREFIX + VERSION_ONE_SPELLINGS] = np.ones(1, np.float32)
+    # The sketch has only the numbers of the fraud labels, which these fields give another meaning.
+    has_other_labels = (exported.source, exported.label_delay_days) != (
+        schema.source,
+        schema.label_delay_days,
+    )
+    if has_other_labels and (name := PARAMETERS_PREFIX + ROW_SKETCH) in tensors:
+        tensors[name] = clear_sketch_rows(tensors[name])
     # Rows that the parent was trained on must not become held-out rows.
     if exported.split is not None and exported.split_columns != schema.split_columns:
         raise InputError(

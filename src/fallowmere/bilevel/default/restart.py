@@ -197,6 +197,11 @@ def adopt_dense_matrices(reference: Arrays, model: Arrays) -> Arrays:
     return model | select_blocks(reference, (EFFECTS, BANK_COUNT))
 
 
+def clear_sketch_rows(sketch: Vector) -> Vector:
+    """Return the sketch of a model that has the banks of `sketch`, and to which all their rows are new."""
+    return np.pad(sketch[-1:], (sketch.size - 1, 0))
+
+
 def select_model_sketch(state: Arrays, is_trained: bool) -> Vector:
     """Return the sketch of the rows on which the dense matrices were last trained from the start."""
     if is_continued(state):
