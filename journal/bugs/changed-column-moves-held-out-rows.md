@@ -15,6 +15,8 @@ A second tester saw the same after an upgrade from 8324d74 with `time`, because 
 - The leader writes into a run's schema which columns the earlier model's split had. Appended columns, or a newly declared `time`, then count in neither split.
 - Two models whose rules or columns differ are not compared, instead of compared wrongly.
 
+**A regression.** The first version checked a submission's parent under the schema without that field, and so refused every later `--parent current`. A tester found it.
+
 **Options not taken.** The index could store a flag for every prefix of the columns, but each needs a sort of all records, on the path of a run's start. The validation table's split
 cannot be computed from the index at all. A stored series could move to ids by holding out both sets for a run, but its tables and its frozen descendants have fitted the new rows.
 

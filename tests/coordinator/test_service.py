@@ -223,6 +223,9 @@ async def test_schedule_follows_a_new_category_key_and_a_run_adds_a_column(tmp_p
             assert (await run_command("approve", deployment.get_bundle(bank), run))[0] == 0
         number = await deployment.promote_run(run)
         await deployment.wait_for_version(number)
+        # The parent's schema now has `split`, which the submitted one lacks.
+        run = await deployment.submit(schema=schema, parent="current")
+        await deployment.wait_for_version(await deployment.promote_run(run))
         state_directory = deployment.get_state_directory(deployment.coordinators[0].name)
         await deployment.stop_servers()
         model = read_model_blob(read_stored_blob(state_directory, deployment.list_rounds(run)[-1].model))

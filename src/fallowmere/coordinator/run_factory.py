@@ -112,8 +112,9 @@ class RunFactory:
             parent_round = self._replica.get_head_round(stream)
             resolved = replace(resolved, parent_run=request.parent_run, parent_round=parent_round)
         if (blob := await self._read_parent(resolved, state)) is not None:
-            blob = await asyncio.to_thread(adapt_parent, blob, spec.schema)
-            await asyncio.to_thread(check_parent_blob, blob, spec.training, spec.schema)
+            schema = await asyncio.to_thread(inherit_split, spec.schema, blob)
+            blob = await asyncio.to_thread(adapt_parent, blob, schema)
+            await asyncio.to_thread(check_parent_blob, blob, spec.training, schema)
         return spec
 
     async def create_committer(
