@@ -12,7 +12,6 @@ from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.transport.identity import Role
 
 
-@pytest.mark.usefixtures("long_timeouts")
 def test_each_fault_has_its_effect(data_directory, tmp_path):
     absence = {"duration_rounds": 2, "duration_seconds": 300}
     faults = (
@@ -60,7 +59,6 @@ def test_each_fault_has_its_effect(data_directory, tmp_path):
         assert {commit.state for commit in history[record.round - 5 : record.round - 1]} <= fetched
 
 
-@pytest.mark.usefixtures("long_timeouts")
 def test_fault_waits_for_a_restarted_replica(data_directory, tmp_path):
     faults = (
         schedule.Kill(target="followers", count=1, round=2, wait_for_replicas=True, duration_seconds=3),
@@ -88,7 +86,6 @@ def test_leader_that_reaches_no_aggregator_hands_over(data_directory, tmp_path):
     assert api.audit_run(tmp_path).verdict is api.Verdict.HELD
 
 
-@pytest.mark.usefixtures("long_timeouts")
 def test_banks_that_drop_out_return_with_their_pending_payload(data_directory, tmp_path):
     faults = api.FaultSchedule(faults=(schedule.Dropout(round=2, last_round=7, duration_seconds=0.2),))
     settings = api.SimulationSettings(rounds=api.RoundSettings(count=8, quorum=6))
@@ -109,7 +106,6 @@ def test_promises_hold_under_random_faults(data_directory, tmp_path, seed):
 
 
 @pytest.mark.parametrize("targets", [("leader",), failover.AGGREGATORS], ids=["leader", "aggregator"])
-@pytest.mark.usefixtures("long_timeouts")
 def test_killing_one_server_aborts_no_round_and_no_bank_pays_twice(data_directory, tmp_path, targets):
     trials = failover.create_trials("kill", targets, len(failover.LEADER_PHASES))
     result = failover.measure_failovers(data_directory, tmp_path, trials)
