@@ -11,6 +11,10 @@ no replica had was shown as `fetching` for good, and if a paused or cancelled ru
 **Fix.** The gate, the sample and the report's `lacks_blobs` are deleted. A start reads every blob and record before it starts a member, and fetches every missing one before it
 serves, also under the override. A committed blob that all replicas say they lack is lost: it is reported, reads of it raise `DataLostError`, and no catch-up waits for it.
 
+**Second check.** Another tester (a model) still lost rounds. A replica with corrupted blobs and a matching witness counted itself in the quorum that lacked them, and served while their only other holder was
+paused. I had seen that case and taken its window for too short. A witness now does not count for a required or corrupt file. So that a lost blob does not then block each restart while a replica is down, a replica
+also accepts a peer's finding that all lack it.
+
 **Rejected.** Skipping files whose size and time are unchanged, or skipping the check under a confirmed witness. Both miss bits that flip while the replica is stopped.
 
 **Cost.** `python -m benchmarks.replication history --rounds 20000`: three replicas on two cores that other tests shared, blobs of a few bytes.

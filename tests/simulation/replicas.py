@@ -240,7 +240,8 @@ class _ModelPeer:
             arguments = (*arguments[:-1], self._send_body(b"".join([chunk async for chunk in arguments[-1]])))
 
         async def answer_request(replica):
-            with replica.serve_peer(self._source, method.startswith("read_")) as service:
+            blob_digest = arguments[0] if method == "read_blob" else None
+            with replica.serve_peer(self._source, method.startswith("read_"), blob_digest) as service:
                 return await getattr(service, method)(*arguments)
 
         return await self._replicas.call_process(self._source, self._target.name, answer_request)

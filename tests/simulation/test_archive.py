@@ -125,6 +125,13 @@ def test_blob_that_no_replica_has_is_reported_as_lost_and_blocks_no_other_run(is
             await wipe_replica(replicas, workload, machines[-1])
         await workload.wait_for_recovery(round_count=8)
         await wait_until(lambda: all(get_status(machine).lost_blob_count == 1 for machine in machines))
+        if replica_count > 1:
+            # Another replica's knowledge suffices while the third is down.
+            await asyncio.gather(*(replicas.kill_replica(machine.name) for machine in machines[1:]))
+            replicas.start_replica(machines[1].name)
+            await workload.wait_for_recovery([machine.name for machine in machines[:2]], round_count=2)
+            replicas.start_replica(machines[2].name)
+            await workload.wait_for_recovery()
         with pytest.raises(DataLostError):
             await machines[0].process.spawn(machines[0].replica.read_state_chain("abandoned", 2))
 
@@ -133,3 +140,31 @@ def test_blob_that_no_replica_has_is_reported_as_lost_and_blocks_no_other_run(is
         assert not any(get_status(machine).lost_blob_count for machine in machines)
 
     check_scenario(inject_faults, 2, replica_count, AbandonedRunWorkload)
+
+
+@pytest.mark.parametrize("damage", ["corrupt", "deleted"])
+def test_replica_that_has_lost_files_waits_for_their_only_other_holder(damage):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        holder, damaged, lagging = get_machines(replicas)
+        replicas.pause_replica(lagging.name, 8.0)
+        await workload.wait_for_recovery([holder.name, damaged.name], round_count=20)
+        workload.is_paused = True
+        await asyncio.sleep(1.0)
+        await wait_until(lambda: lagging.storage.log.tail.index >= workload.last_round)
+        record = read_commits(holder.state_directory)[0][8]
+        await asyncio.gather(*map(replicas.kill_replica, (holder.name, damaged.name)))
+        workload.damaged_names.add(damaged.name)
+        (lagging.state_directory / BLOB_DIRECTORY_NAME / record.state).unlink(missing_ok=True)
+        path = damaged.state_directory / BLOB_DIRECTORY_NAME / record.state
+        path.unlink() if damage == "deleted" else path.write_bytes(b"corrupt")
+        replicas.start_replica(damaged.name)
+        await asyncio.sleep(30.0)
+        assert not get_status(damaged).report.is_trusted
+        replicas.start_replica(holder.name)
+        await wait_until_serving(damaged)
+        assert count_copies([damaged], record.state)
+        workload.is_paused = False
+
+    with stall_background_repairs():
+        check_scenario(inject_faults, 1, 3, StreamWorkload)

@@ -68,6 +68,9 @@ class _RemotePeer:
         async with self._open_request(self._session, "GET", f"blobs/{digest}", None) as response:
             await consume(response.content.iter_any())
 
+    async def is_blob_lost(self, digest: str) -> bool:
+        return await self._call_method(self._session, "GET", f"losses/{digest}", bool)
+
     async def read_value(self, digest: str) -> bytes:
         async with self._open_request(self._session, "GET", f"values/{digest}", None) as response:
             return await response.read()
@@ -121,7 +124,9 @@ def add_peer_routes(app: web.Application, replica: Replica) -> None:
 
     def add_route(method: str, path: str, answer: _Answer, reads_state: bool = False) -> None:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            with replica.serve_peer(get_peer(request, Role.COORDINATOR).name, reads_state) as service:
+            name = get_peer(request, Role.COORDINATOR).name
+            blob_digest = request.match_info["digest"] if answer is _read_blob else None
+            with replica.serve_peer(name, reads_state, blob_digest) as service:
                 result = await answer(service, request)
             if isinstance(result, bytes | bytearray | memoryview):
                 return await send_blob(request, result)
@@ -139,6 +144,11 @@ def add_peer_routes(app: web.Application, replica: Replica) -> None:
         "GET", f"records/{{first:{_INTEGER}}}/{{last:{_INTEGER}}}/{_DIGEST}", _read_records, reads_state=True
     )
     add_route("GET", f"blobs/{_DIGEST}", _read_blob, reads_state=True)
+    add_route(
+        "GET",
+        f"losses/{_DIGEST}",
+        lambda service, request: service.is_blob_lost(request.match_info["digest"]),
+    )
     add_route("GET", f"values/{_DIGEST}", _read_value, reads_state=True)
 
 

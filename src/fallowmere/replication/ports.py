@@ -159,6 +159,9 @@ class PeerApi(Protocol):
     async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
         """Pass the content of the blob `digest` to `consume`, which must verify it."""
 
+    async def is_blob_lost(self, digest: str) -> bool:
+        """Return whether every replica has told this one that it lacks the committed blob `digest`."""
+
     async def read_value(self, digest: str) -> bytes:
         """Return the value to which etcd refers by `digest`. The caller must verify it."""
 

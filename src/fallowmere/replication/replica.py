@@ -219,7 +219,9 @@ class Replica:
         )
 
     @contextmanager
-    def serve_peer(self, name: str, reads_state: bool) -> Iterator[PeerService]:
+    def serve_peer(
+        self, name: str, reads_state: bool, blob_digest: str | None = None
+    ) -> Iterator[PeerService]:
         """Yield the handlers for a request of the replica `name`, and turn their failures into refusals."""
         components = self._get_components()
         if reads_state and not self._has_caught_up():
@@ -227,6 +229,9 @@ class Replica:
             own, peers = components.get_report(), components.peers.reports.values()
             accepting = [peer for peer in peers if name == peer.name or name in peer.health.round_trips]
             if check_recovery_quorum(own, accepting, [self._name, *components.peers.names]):
+                if blob_digest is not None and not components.blobs.has_blob(blob_digest):
+                    # This discloses nothing, and `name` may be waiting to learn that the blob is lost.
+                    raise RefusalError(Reason.NOT_FOUND, f"blob {blob_digest} is missing")
                 raise RefusalError(
                     Reason.UNAVAILABLE, f"replica {self._name} does not know the revocations yet"
                 )

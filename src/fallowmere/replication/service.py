@@ -92,6 +92,11 @@ class PeerService:
         """Return a verified blob. That is safe in every phase, because the digest defines it."""
         return await self._blobs.read_local_blob(digest)
 
+    async def is_blob_lost(self, digest: str) -> bool:
+        """Return whether no replica has the blob `digest`."""
+        await self._blobs.search_blob(digest)
+        return self._blobs.is_lost(digest)
+
     async def read_value(self, digest: str) -> bytes:
         """Return a value to which etcd refers."""
         return await self._values.read_local_value(digest)

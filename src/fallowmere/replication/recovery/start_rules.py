@@ -185,6 +185,12 @@ def check_recovery_quorum(
     return _check_quorum([own, *informed], names)
 
 
+def is_file_quorum(reports: Sequence[ReplicaReport], replica_count: int) -> bool:
+    """Return whether one of `reports` has each committed record and blob. A witness covers neither."""
+    untrusted_count = sum(not report.is_trusted for report in reports)
+    return len(reports) >= min(get_majority(replica_count) + untrusted_count, replica_count)
+
+
 def _get_peer_incarnation(observer: ReplicaReport, report: ReplicaReport) -> PeerIncarnation | None:
     observed = observer.lineage.peers.get(report.name)
     return observed if observed and observed.incarnation == report.lineage.incarnation else None

@@ -33,6 +33,7 @@ from fallowmere.replication.recovery.start_rules import (
     confirm_seed,
     decide_start,
     is_continuous,
+    is_file_quorum,
     is_overridden,
 )
 from fallowmere.replication.recovery.timeouts import (
@@ -176,10 +177,13 @@ class Supervisor:
         peers = list(self._peers.reports.values())
         return decide_start(self._get_report(), peers, self._names, self._skipped_names)
 
-    def _is_recovery_quorum(self, peer_names: Set[str]) -> bool:
+    def _is_recovery_quorum(self, peer_names: Set[str], is_file_lost: bool) -> bool:
+        """If `is_file_lost`, this disk may have been a holder of what it lacks, whatever its witness says."""
         peers = [report for name, report in self._peers.reports.items() if name in peer_names]
         # The operator's override gives up what only unreachable peers have.
         is_complete = self._history.is_forced or len(peer_names) == len(self._peers.names)
+        if is_file_lost:
+            return is_complete or is_file_quorum([self._get_report(), *peers], len(self._names))
         return is_complete or check_recovery_quorum(self._get_report(), peers, self._names) is None
 
     def _has_other_decision(self) -> bool:

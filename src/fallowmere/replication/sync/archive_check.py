@@ -5,14 +5,14 @@ be lost.
 """
 
 import asyncio
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from contextlib import suppress
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.events import log_event
 from fallowmere.replication.errors import DamagedRecordError, DataUnavailableError
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
-from fallowmere.replication.sync.blobs import UNDECIDED_TIMEOUT_SECONDS, Blobs
+from fallowmere.replication.sync.blobs import UNDECIDED_TIMEOUT_SECONDS, Blobs, QuorumTest
 from fallowmere.replication.sync.history import History
 
 RECORD_PAGE_COUNT = 256
@@ -47,16 +47,14 @@ class ArchiveCheck:
                 index = error.index + 1
             self._unread_record_count = stop - index
 
-    async def restore_files(
-        self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
-    ) -> None:
+    async def restore_files(self, is_quorum: QuorumTest, on_delay: Callable[[str], None]) -> None:
         """Fetch each damaged record and missing blob, unless the peers that lack it pass `is_quorum`."""
         deadline = get_loop_time() + UNDECIDED_TIMEOUT_SECONDS
         while self._damaged_indexes:
             names = set(self._peers.list_sources())
             await self._repair_records_once()
             names.intersection_update(self._peers.list_sources())
-            if not is_quorum(names):
+            if not is_quorum(names, True):
                 deadline = get_loop_time() + UNDECIDED_TIMEOUT_SECONDS
                 on_delay(f"waiting for commit records from {', '.join(sorted({*self._peers.names} - names))}")
             elif get_loop_time() > deadline:

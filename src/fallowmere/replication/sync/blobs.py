@@ -31,6 +31,9 @@ SCRUB_PAUSE_SECONDS = 0.2
 SCRUB_BYTES_PER_SECOND = 10_000_000
 SCRUB_INTERVAL_SECONDS = 30.0
 
+QuorumTest = Callable[[Set[str], bool], bool]
+"""Whether it suffices that these peers lack a file, given whether this disk may have lost it."""
+
 
 class Blobs:
     """The blobs of one replica.
@@ -54,6 +57,7 @@ class Blobs:
         self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
         self._cache: dict[str, Buffer] = {}
         self._unobtainable: set[str] = set()
+        self._corrupt_digests: set[str] = set()
         # The committed blobs that every peer lacked when it was last asked. Nothing waits for them.
         self._absent_digests: set[str] = set()
         # Those that an earlier `[retention]` has pruned. Only the scrubber asks for them again.
@@ -79,6 +83,23 @@ class Blobs:
         lost = self._classified_digests - self._pruned_digests
         return len(lost.intersection(self._list_missing())) if lost else 0
 
+    def has_blob(self, digest: str) -> bool:
+        """Return whether `digest` is in this replica's memory or has a file."""
+        return digest in self._files.digests or self._find_in_memory(digest) is not None
+
+    def is_lost(self, digest: str) -> bool:
+        """Return whether `digest` is committed, and every replica has said that it lacks it."""
+        return digest in self._absent_digests
+
+    async def search_blob(self, digest: str) -> None:
+        """Fetch `digest` or note that it is lost, for a peer that does not reach all other replicas."""
+        names = self._peers.list_sources()
+        is_missing = digest in self._storage.log.retained_blobs and not self.has_blob(digest)
+        if is_missing and len(names) == len(self._peers.names):
+            is_copied, undecided_names = await self._request_blob(digest, names)
+            if not is_copied and not undecided_names:
+                self._absent_digests.add(digest)
+
     @contextmanager
     def track_transfer(self, chunks: Chunks) -> Iterator[Chunks]:
         """Yield `chunks`, which come from the leader, for `wait_for_transfer` to observe."""
@@ -97,9 +118,7 @@ class Blobs:
 
     async def wait_for_leader_transfer(self, entry: LogEntry) -> None:
         """Wait while the state of `entry` may be arriving, instead of fetching it a second time."""
-        await self.wait_for_transfer(
-            lambda: entry.state in self._files.digests or self._find_in_memory(entry.state) is not None
-        )
+        await self.wait_for_transfer(partial(self.has_blob, entry.state))
 
     async def wait_for_transfer(self, has_arrived: Callable[[], object]) -> None:
         """Wait until `has_arrived()`, or until no transfer from the leader makes progress."""
@@ -151,7 +170,7 @@ class Blobs:
 
         The log must have the ancestors of `entry`. The heads at `known_index` are already complete.
         """
-        dependencies = filterfalse(self._is_lost, self._storage.log.list_dependencies(entry, known_index))
+        dependencies = filterfalse(self.is_lost, self._storage.log.list_dependencies(entry, known_index))
         await self._ensure_files([*self._list_obtainable(entry), *dependencies], entry.index)
 
     async def ensure_omitted_files(self, write: StagedWrite) -> None:
@@ -161,7 +180,7 @@ class Blobs:
             digests, log = [item for item in entry.blobs if item not in write.blobs], self._storage.log
             if entry.round and entry.stream not in log.open_streams:
                 # It continues a stream that had ended, whose states this replica may have yet to fetch.
-                digests += filterfalse(self._is_lost, log.list_dependencies(entry, entry.index))
+                digests += filterfalse(self.is_lost, log.list_dependencies(entry, entry.index))
             await self._ensure_files(digests, entry.index)
 
     async def store_staged_blobs(self) -> None:
@@ -177,16 +196,16 @@ class Blobs:
         """Delete each corrupt file, to fetch it again."""
 
         async def verify_file(digest: str) -> None:
-            with suppress(DataUnavailableError):
+            try:
                 await self._files.read_blob(digest)
+            except DataUnavailableError:
+                self._corrupt_digests.add(digest)
             self.unverified_count -= 1
 
         self.unverified_count = len(digests := sorted(self._files.digests))
         await _run_concurrently(verify_file, digests)
 
-    async def restore_retained_blobs(
-        self, is_quorum: Callable[[Set[str]], bool], on_delay: Callable[[str], None]
-    ) -> None:
+    async def restore_retained_blobs(self, is_quorum: QuorumTest, on_delay: Callable[[str], None]) -> None:
         """Fetch each missing retained blob, unless the peers that say that they lack it pass `is_quorum`."""
         deadline = math.inf
 
@@ -194,14 +213,14 @@ class Blobs:
             nonlocal deadline
             lacking_names: set[str] = set()
             while digest in self._storage.log.retained_blobs and digest not in self._files.digests:
-                names = [name for name in self._peers.list_sources() if name not in lacking_names]
+                names = self._peers.list_sources()
                 is_copied, undecided_names = await self._request_blob(digest, names)
                 lacking_names.update(set(names).difference(undecided_names))
                 if is_copied:
                     return
-                if lacking_names.issuperset(self._peers.names):
-                    self._absent_digests.add(digest)
-                if is_quorum(lacking_names):
+                if await self._confirm_absence(digest, lacking_names):
+                    return
+                if is_quorum(lacking_names, digest in required_digests):
                     if not undecided_names or get_loop_time() > deadline:
                         return
                     deadline = min(deadline, get_loop_time() + UNDECIDED_TIMEOUT_SECONDS)
@@ -212,6 +231,8 @@ class Blobs:
         # The mirror may skip runs that end meanwhile. The loop stops if new rounds outpace it.
         self._examined_index, previous_count, requested_digests = -1, math.inf, set[str]()
         while 0 < len(digests := sorted(set(self._list_missing()) - requested_digests)) < previous_count:
+            # An earlier `[retention]` may have deleted the others everywhere.
+            required_digests = self._storage.log.list_required_blobs() | self._corrupt_digests
             await _run_concurrently(restore_blob, digests)
             previous_count = len(digests)
             requested_digests.update(digests)
@@ -302,13 +323,10 @@ class Blobs:
         if not is_confirmed and not self._storage.log.has_entry(entry.index, entry.digest):
             return entry.blobs
         self._confirmed_digests = entry.blobs
-        return list(filterfalse(self._is_lost, entry.blobs))
+        return list(filterfalse(self.is_lost, entry.blobs))
 
     def _is_committed(self, digest: str) -> bool:
         return digest in self._storage.log.retained_blobs or digest in self._confirmed_digests
-
-    def _is_lost(self, digest: str) -> bool:
-        return digest in self._absent_digests
 
     def _list_unretained(self) -> set[str]:
         return set(self._files.digests).difference(self._storage.log.retained_blobs)
@@ -370,6 +388,18 @@ class Blobs:
                 return True, []
         return False, undecided_names
 
+    async def _confirm_absence(self, digest: str, lacking_names: Set[str]) -> bool:
+        """Note and return whether all peers lack the committed `digest`, or have told one of them so."""
+        is_absent = len(lacking_names) == len(self._peers.names)
+        for name in sorted(lacking_names):
+            with suppress(PeerError):
+                is_absent = is_absent or await self._peers.call_peer(
+                    name, lambda peer: peer.is_blob_lost(digest)
+                )
+        if is_absent:
+            self._absent_digests.add(digest)
+        return is_absent
+
     async def _obtain_blob(self, digest: str) -> None:
         if digest in self._files.digests:
             return
@@ -382,15 +412,15 @@ class Blobs:
         is_copied, undecided_names = await self._request_blob(digest, names)
         if is_copied:
             return
-        if is_committed and not undecided_names and len(names) == len(self._peers.names):
-            self._absent_digests.add(digest)
+        if is_committed:
+            await self._confirm_absence(digest, set(names).difference(undecided_names))
         # An operator may copy the file from a backup.
         await self._files.refresh_digest(digest)
         self._possibly_missing.add(digest)
         if digest not in self._unobtainable:
             self._unobtainable.add(digest)
             log_event("blob_unobtainable", digest=digest)
-        if self._is_lost(digest):
+        if self.is_lost(digest):
             raise BlobLostError(f"no replica has an intact copy of blob {digest}")
         raise DataUnavailableError(f"no reachable replica has an intact copy of blob {digest}")
 
