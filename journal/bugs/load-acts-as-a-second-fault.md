@@ -27,3 +27,6 @@ and a stall between the two showed that the event comes later. It now waits for 
 
 **Check.** After these changes, 1,315 tests of the directories with processes passed once with a stall of 0.2 to 2 s about every 6 s
 and delayed fsyncs. Twelve cases of leader failures, operations and the dashboard passed three times each in the same way. That does not bound a rare failure.
+
+**Later.** The slow handshakes had [two causes](slow-taken-for-dead.md), both fixed, and `tests/cluster/test_faults.py` has the default timeouts again. Its five cases that had the fixture passed ten times each, four to six copies at
+once on four cores. A stall of one process beyond a detector's timeout is still a second fault, and would fail them.
