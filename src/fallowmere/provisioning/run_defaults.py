@@ -12,6 +12,7 @@ from fallowmere.config import RunConfig
 from fallowmere.data.encoding.vocabulary import KEY_FINGERPRINT
 from fallowmere.errors import InputError
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
+from fallowmere.provisioning.first_upload import check_first_upload
 from fallowmere.provisioning.migration import keep_version_one_defaults
 from fallowmere.provisioning.provision import RunOrigin, load_run_registry
 from fallowmere.provisioning.run_registry import ProvisionedRun
@@ -41,9 +42,11 @@ def complete_run(run: RunConfig, output_directory: Path) -> CompletedRun:
     origin = RunOrigin(frozenset(run.training.options))
     if path := run.training.warm_start:
         origin = RunOrigin(origin.explicit_options, find_warm_start_digest(path), _find_key_fingerprint(path))
-    if not (stored_runs := load_run_registry(output_directory).runs):
+    stored_runs = load_run_registry(output_directory).runs
+    if (stored := next((entry for entry in stored_runs if _is_described(entry, run)), None)) is None:
+        check_first_upload(new_run)
+    if not stored_runs:
         return CompletedRun(new_run, origin)
-    stored = next((entry for entry in stored_runs if _is_described(entry, run)), None)
     if stored is None:
         differences = describe_spec_differences(stored_runs[0].spec, new_run.get_spec())
         note = f"These bundles are for a new run, which needs empty state directories: {differences}."
