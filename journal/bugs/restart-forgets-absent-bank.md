@@ -22,7 +22,9 @@ Those two numbers are a judgement, and not measured.
 
 A bank can also go down after the restart. Up to 50 banks are therefore counted again in the last 40% of the training, each once. The contributors of one round would not do: with dropouts, no round has all.
 
-**Limits.** Banks are counted and not named, so a new bank hides an absent one. A bank that goes down only for the trees is not noticed.
+**Open.** Banks are counted and not named, so a new bank hides an absent one: a tester saw 0.293 fall to 0.099 that way. Two designs were considered, and neither was built. A histogram of hashed
+names in the model would let every bank confirm a guessed member. The names in the last round's record are a random subset under dropouts. The leader would have to keep the union of a run's late
+contributors with each version. A bank that goes down only for the trees is not noticed either.
 
 **Cost.** The network does not improve while a bank is down. A model cannot tell an absent bank from one that has left, so its count of banks falls by a tenth of the absent
 ones in each run. One bank is given up after seven runs.

@@ -6,6 +6,7 @@ import pytest
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING
 from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.stages.mixture import LACKS_BANKS_METRIC
 from fallowmere.stages.schedule import RESTART_METRIC
 from fallowmere.stages.states import EvaluationState
 from fallowmere.training.settings import TrainingSettings
@@ -85,3 +86,14 @@ def test_same_rows_are_new_under_another_source_column(parent, tmp_path, source,
     for _ in range(3):
         simulator.run_round(simulator.bank_ids)
     assert restart.is_restarted(simulator.state.get_arrays()) == is_restarted
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/restart-forgets-absent-bank.md")
+def test_new_bank_does_not_hide_an_absent_one(tmp_path):
+    first = create_simulator(tmp_path / "first", 0, round_count=17)
+    finish_run(first, first.bank_ids[:2])
+    second = create_simulator(
+        tmp_path / "second", 0, round_count=4, parent=first.server.export_model(first.state)
+    )
+    finish_run(second, second.bank_ids[1:])
+    assert LACKS_BANKS_METRIC in second.result.metrics
