@@ -12,7 +12,7 @@ from fallowmere.cluster.run_directory import RunDirectory
 from fallowmere.concurrency import Signal
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import CommitRecord
-from fallowmere.protocol.settings import is_final_round
+from fallowmere.protocol.settings import count_rounds, is_final_round
 from fallowmere.replication.commit_log import read_commits
 from fallowmere.replication.stored_history import read_stored_history
 from fallowmere.transport.identity import Role
@@ -47,8 +47,9 @@ class CommitHistory:
 
     @property
     def min_round_count(self) -> int:
-        """The earliest round with which the run can end. Only a final round stores the model."""
-        return self.committed_rounds + (self.head is None or self.head.model is None)
+        """The least `rounds.count` with which the run can end. Only a final round stores the model."""
+        head = self.head
+        return count_rounds(head.round, head.metrics) + (head.model is None) if head else 1
 
     @property
     def typical_round_seconds(self) -> float:
