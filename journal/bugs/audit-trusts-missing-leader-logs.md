@@ -7,7 +7,8 @@ replaced disk, it called every round of the earlier release a false merge. A rec
 
 **Cause.** Without the committing leader's log, any leader's merge stood in for the time of the commit, and an unknown arithmetic counted as the audit's own. Metrics were not compared.
 
-**Fix.** Only the merge of the committing epoch dates a round, and a commit's own time counts only with the log of a successor that may have published it first. An unknown arithmetic makes a
+**Fix.** Only the merge of the committing epoch dates a round, and the logged time of a commit counts only if the same leader committed the next round. My first fix also trusted it for a run's last
+round; a second tester paused the leader there, and its successor published the version first (`test_leader_that_was_paused_before_it_logged_the_last_commit`). An unknown arithmetic makes a
 difference inconclusive. The metrics of records of format 6 are recomputed.
 
 **Not done.** Without `retention.payloads`, no metric is checked. The audit does not repeat the decision to promote.

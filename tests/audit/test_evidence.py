@@ -208,6 +208,16 @@ def test_false_metric_is_a_violation_only_if_the_leaders_arithmetic_is_known(run
     assert_audit(run, 3, "that no log names")
 
 
+def test_leader_that_was_paused_before_it_logged_the_last_commit(run):
+    for replica in REPLICAS:
+        events = load_events(run / replica)
+        for event in events:
+            if (event["event"], event.get("round")) == ("round_committed", ROUND_COUNT):
+                event["monotonic"] += 1000
+        store_events(run / replica / "events.jsonl", events)
+    assert_audit(run, 0)
+
+
 def test_late_merge_of_a_deposed_leader_does_not_date_a_commit(run):
     drop_events(run, "round_committed", 5)
     for replica in REPLICAS:

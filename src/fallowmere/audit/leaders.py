@@ -1,6 +1,5 @@
 """What the leaders logged, as a second source beside the commit records."""
 
-import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -11,7 +10,6 @@ from fallowmere.audit.event_logs import (
     NodeLog,
     RoundCommitted,
     RoundMerged,
-    TermStarted,
 )
 from fallowmere.protocol.records import CommitRecord
 
@@ -23,7 +21,7 @@ class LeaderEvidence:
     Attributes:
         grant_attempts: The attempt of each pair of round and grant sequence number.
         arithmetics: For each round, `describe_arithmetic` of every leader that merged it.
-        commit_times, takeover_times: When a leader first logged a round's commit, or began with it as head.
+        commit_times: When each round's commit was logged.
         merge_times: When the leader of each epoch merged each round, by round and epoch.
         clock_id: The monotonic clock of these times, or None unless all coordinators used the same one.
     """
@@ -34,17 +32,15 @@ class LeaderEvidence:
     grant_attempts: dict[tuple[int, int], int] = field(default_factory=dict)
     arithmetics: dict[int, set[str]] = field(default_factory=dict)
     commit_times: dict[int, float] = field(default_factory=dict)
-    takeover_times: dict[int, float] = field(default_factory=dict)
     merge_times: dict[tuple[int, int | None], float] = field(default_factory=dict)
     clock_id: str | None = None
 
     def find_publication_time(self, records: Sequence[CommitRecord], round_number: int) -> float | None:
         """Return a time before which no leader knew round `round_number` to be committed, or None."""
         record, *successors = records[round_number : round_number + 2]
-        # A successor publishes the commit of a leader that was paused before it could log it.
-        has_takeover = any(successor.epoch != record.epoch for successor in successors)
-        if round_number in self.commit_times and (round_number in self.takeover_times or not has_takeover):
-            return min(self.commit_times[round_number], self.takeover_times.get(round_number, math.inf))
+        # Unless the same leader went on, another may have published the commit before this one could log it.
+        if round_number in self.commit_times and any(item.epoch == record.epoch for item in successors):
+            return self.commit_times[round_number]
         # A deposed leader may merge the round after another has committed it.
         return self.merge_times.get((round_number, record.epoch))
 
@@ -59,9 +55,7 @@ def collect_leader_evidence(logs: Iterable[NodeLog]) -> LeaderEvidence:
             match event:
                 case RoundCommitted():
                     evidence.commits.append(event)
-                    _keep_earliest(evidence.commit_times, event.round, event.monotonic)
-                case TermStarted():
-                    _keep_earliest(evidence.takeover_times, event.round - 1, event.monotonic)
+                    evidence.commit_times.setdefault(event.round, event.monotonic)
                 case RoundMerged():
                     evidence.merge_times.setdefault((event.round, event.epoch), event.monotonic)
                     evidence.arithmetics.setdefault(event.round, set()).add(event.arithmetic)
@@ -74,7 +68,3 @@ def collect_leader_evidence(logs: Iterable[NodeLog]) -> LeaderEvidence:
     if len(clock_ids) == 1:
         evidence.clock_id = clock_ids.pop()
     return evidence
-
-
-def _keep_earliest(times: dict[int, float], round_number: int, time: float) -> None:
-    times[round_number] = min(time, times.get(round_number, math.inf))

@@ -1,5 +1,6 @@
 """Promise 3: banks receive only committed states, with round numbers that never decrease."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 
@@ -72,7 +73,7 @@ class ReadChecker:
             notice, self._records[round_number]
         ):
             self._findings.add_violation(f"{bank} received another round {round_number} than was committed")
-        elif shares_clock:
+        elif shares_clock and notice.monotonic < self._leaders.commit_times.get(round_number, math.inf):
             if (published_at := self._leaders.find_publication_time(self._records, round_number)) is None:
                 self._findings.add_gap("no leader's log has the time of the commit", f"round {round_number}")
             elif notice.monotonic < published_at:
