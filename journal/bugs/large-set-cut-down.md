@@ -8,6 +8,7 @@ complete set, although all three could lack a committed round.
 **Fix.** Every start of those releases logged the replicas that it was waiting for, and a commit names a majority. A directory without
 `replicas.json` whose logs show more than five coordinators is refused.
 
-**Limit.** A follower whose event logs were deleted shows nothing, unless its records have format 1.
+Directories whose event logs were deleted showed nothing, and still passed. Three directories now prove the set only if the logs of one show at most five coordinators. Otherwise they wait
+for the override, which is the cost for an operator who has deleted all event logs of a set of three or five.
 
-**Test.** `test_set_of_seven_from_an_earlier_release_is_not_cut_down`.
+**Tests.** `test_set_of_seven_from_an_earlier_release_is_not_cut_down` and `test_three_directories_prove_nothing_if_no_log_shows_the_size_of_their_set`.

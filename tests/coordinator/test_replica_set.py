@@ -46,7 +46,7 @@ def create_gate_event(missing_names):
 
 
 def create_report(names, has_records=True, is_stored=False):
-    return ReplicaSetReport(tuple(names), has_records, is_stored)
+    return ReplicaSetReport(tuple(names), has_records, is_stored, is_size_logged=True)
 
 
 @pytest.mark.parametrize("names", ["a", "abd", "abcde"])
@@ -69,6 +69,7 @@ def test_upgrade_while_at_most_one_replica_has_logged_round_zero(tmp_path, has_l
         (tmp_path / name).mkdir()
     for name in inherited_names:
         (tmp_path / name / MIRROR_FILE_NAME).touch()
+        write_events(tmp_path / name, [create_gate_event(sorted(set("abc") - {name}))])
     if has_logged:
         write_records(tmp_path / "a")
     bindings = {name: ReplicaSetBinding(tmp_path / name, name, "abc", False) for name in "abc"}
@@ -80,6 +81,15 @@ def test_upgrade_while_at_most_one_replica_has_logged_round_zero(tmp_path, has_l
                 {key: item.get_report() for key, item in bindings.items() if key != name}
             )
     assert (bindings["a"].wait_reason is None) == (inherited_names == "abc" or not has_logged)
+
+
+def test_three_directories_prove_nothing_if_no_log_shows_the_size_of_their_set(tmp_path):
+    write_records(tmp_path)
+    binding = bind_names(tmp_path, "abc")
+    binding.accept_reports(dict.fromkeys("bc", binding.get_report()))
+    assert "no event log shows" in binding.wait_reason
+    binding.accept_reports({"b": binding.get_report(), "c": create_report("abc")})
+    assert binding.wait_reason is None
 
 
 @pytest.mark.parametrize("names", ["a", "abc"])
@@ -151,7 +161,7 @@ def test_unknown_set_needs_three_directories_with_rounds_or_one_that_stores_it(
 ):
     write_records(tmp_path)
     binding = bind_names(tmp_path, names)
-    assert binding.get_report() == create_report(names)
+    assert binding.get_report() == replace(create_report(names), is_size_logged=False)
     binding.accept_reports(reports)
     assert binding.get_report().is_stored == is_accepted
     assert (bind_names(tmp_path, names).wait_reason is None) == is_accepted

@@ -42,12 +42,14 @@ class ReplicaSetReport(msgspec.Struct, frozen=True):
     Attributes:
         is_inherited: This process found a mirror but no stored set, so the directory belongs to the run even
             if it has yet to log a round.
+        is_size_logged: Its logs show that the stored run had at most `MAX_REPLICA_COUNT` coordinators.
     """
 
     names: tuple[str, ...]
     has_records: bool
     is_stored: bool
     is_inherited: bool = False
+    is_size_logged: bool = False
 
 
 class ReplicaSetBinding:
@@ -64,8 +66,11 @@ class ReplicaSetBinding:
         self._directory, self._own_name = state_directory, own_name
         stored_names = _read_names(state_directory / REPLICA_SET_FILE_NAME)
         self._is_inherited = stored_names is None and (state_directory / MIRROR_FILE_NAME).exists()
+        self._is_size_logged = False
         if stored_names == self.names:
             return
+        count = count_logged_replicas(state_directory) if stored_names is None and not is_forced else 0
+        self._is_size_logged = 1 < count <= MAX_REPLICA_COUNT
         is_needed_as_proof = self._is_inherited and len(self.names) > 1
         if is_forced or not (has_records(state_directory) or is_needed_as_proof):
             self._store_names()
@@ -77,7 +82,7 @@ class ReplicaSetBinding:
                 f"{RUN_FILE_NAME} lists {', '.join(self.names)}. That change could lose committed rounds. "
                 f"Restore the list, or {_CHANGE_ADVICE}. A new run needs an empty state directory"
             )
-        elif (count := count_logged_replicas(state_directory)) > MAX_REPLICA_COUNT:
+        elif count > MAX_REPLICA_COUNT:
             raise InputError(
                 f"{state_directory}: the stored run had {count} coordinators, but {RUN_FILE_NAME} lists "
                 f"{len(self.names)}, which may lack committed rounds. Start the earlier release with the "
@@ -98,7 +103,11 @@ class ReplicaSetBinding:
     def get_report(self) -> ReplicaSetReport:
         """Return what the peers need to know in `accept_reports`."""
         return ReplicaSetReport(
-            self.names, has_records(self._directory), self.wait_reason is None, self._is_inherited
+            self.names,
+            has_records(self._directory),
+            self.wait_reason is None,
+            self._is_inherited,
+            self._is_size_logged,
         )
 
     def accept_reports(self, reports: Mapping[str, ReplicaSetReport]) -> None:
@@ -112,8 +121,17 @@ class ReplicaSetBinding:
         is_empty = len(reports) == len(self.names) - 1 and not any(
             report.has_records for report in (self.get_report(), *reports.values())
         )
-        if 1 + len(holders) >= SUFFICIENT_DIRECTORY_COUNT or is_confirmed or is_empty:
+        has_directories = 1 + len(holders) >= SUFFICIENT_DIRECTORY_COUNT
+        is_size_logged = self._is_size_logged or any(report.is_size_logged for report in holders.values())
+        if (has_directories and is_size_logged) or is_confirmed or is_empty:
             self._store_names()
+            return
+        if has_directories:
+            self.wait_reason = (
+                f"no intact {REPLICA_SET_FILE_NAME} names the stored run's coordinators, and no event log "
+                f"shows that it had at most {MAX_REPLICA_COUNT}. If the list has not changed, restart this "
+                "replica once with --force-recovery"
+            )
             return
         missing_names = [name for name in self.names if name not in (self._own_name, *holders)]
         self.wait_reason = (
