@@ -3,18 +3,22 @@
 import itertools
 
 import numpy as np
+import pytest
 
+from fallowmere.bilevel.default.census import compute_size_factor
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from tests.stages.test_evaluation import finish_run
+from tests.stages.test_mixture import run_with_trees
 from tests.support.frame_banks import BANK_IDS, read_test_column, write_banks
 
 MERCHANT_COUNT = 200
 
 
-def test_all_banks_learn_what_the_large_one_knows(tmp_path):
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
     effects, table_indices = np.random.default_rng(1).standard_normal(MERCHANT_COUNT), itertools.count()
 
     def create_columns(rng, table_name, row_count):
@@ -33,8 +37,25 @@ def test_all_banks_learn_what_the_large_one_knows(tmp_path):
         }
 
     columns = {"numeric": ("amount", "distance"), "categorical": ("merchant",)}
-    directory = write_banks(tmp_path / "data", create_columns, (200_000, 3000, 30_000), **columns)
-    simulator = Simulator(TrainingSettings(), directory, tmp_path / "cache", is_masked=True)
+    path = tmp_path_factory.mktemp("uneven") / "data"
+    return write_banks(path, create_columns, (200_000, 3000, 30_000), **columns)
+
+
+def test_small_banks_do_not_decide_on_the_trees(directory, monkeypatch):
+    factors = []
+
+    def record_factor(*arguments):
+        factors.append(compute_size_factor(*arguments))
+        return factors[-1]
+
+    monkeypatch.setattr("fallowmere.stages.evaluation.compute_size_factor", record_factor)
+    assert run_with_trees(directory, "local")[1][-1] == "mixture"
+    assert factors[0] == 1
+    assert max(factors[1:]) < 0.7
+
+
+def test_all_banks_learn_what_the_large_one_knows(directory):
+    simulator = Simulator(TrainingSettings(), directory, directory.with_suffix(".cache"), is_masked=True)
     assert finish_run(simulator).count("training") > 35
     for bank_id, quality in simulator.evaluate(BANK_IDS).banks.items():
         labels, probabilities = (

@@ -21,6 +21,7 @@ from fallowmere.bilevel.algorithm import CONVERGED, Segments
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.default.census import compute_size_factor
 from fallowmere.bilevel.default.evaluation import (
     NO_LOSSES,
     HeldOutRows,
@@ -96,6 +97,7 @@ MAX_AVERAGING_LOSS = 2.0
 # Each run takes this share of its absent banks off the parent's BANK_COUNT. One bank that is absent from
 # seven runs in a row therefore counts as having left, and no longer prevents a restart.
 BANK_COUNT_DECAY = 0.1
+_FULL_WEIGHT_COUNT = "full_weight_count"
 _MEDIAN_DISAGREEMENT = "median_disagreement"
 
 
@@ -395,6 +397,14 @@ class EvaluationBank:
         reference = rows.compute_losses(point, context)
         others = [rows.compute_losses(*item) for item in inputs]
         weight = report_disagreement(reference.disagreement, median)[1]
+        if self.stage.steps[0] == "mixture":
+            # The noise of many small banks would outweigh the only large one, whose difference is clipped.
+            assert isinstance(problem, FraudProblem)
+            full_weight_count = get_scalar(task.arrays, _FULL_WEIGHT_COUNT, 0.0)
+            factor = compute_size_factor(problem.bank.train.positive_count, full_weight_count)
+            reference, *others = (
+                item._replace(losses=factor**2 * item.losses) for item in (reference, *others)
+            )
         return paired_losses.report_losses(reference, others, weight), task.private
 
     def _score_baseline(self, bank: Bank, task: BankTask, seed: int) -> _VersionScores:

@@ -79,6 +79,12 @@ def report_summand(example_count: float, rng: np.random.Generator) -> Vector:
     return create_scalar(min(example_count * factor, MAX_COUNT))
 
 
+def compute_size_factor(example_count: float, full_weight_count: float) -> float:
+    """Return the factor on the weight of a bank with `example_count`. See `View.full_weight_count`."""
+    count = max(example_count, 1)
+    return math.sqrt(count / max(full_weight_count, count))
+
+
 def update_census(census: Census, sums: Arrays, contributor_count: int) -> Census:
     """Return `census` with a round's `sums` of `report_count`."""
     contribution_count, new_count = (

@@ -21,7 +21,7 @@ import numpy as np
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.bounds import EncoderBounds
-from fallowmere.bilevel.default.census import COUNT, report_count, report_summand
+from fallowmere.bilevel.default.census import COUNT, compute_size_factor, report_count, report_summand
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import (
@@ -118,8 +118,8 @@ def run_local_steps(
         # If most banks' trusted rows contradict the model, the median rises until they count again.
         vote = report_disagreement(objective.trusted_disagreement, view.median_disagreement)[0]
     mean, momentum = np.mean(directions, axis=0), np.float32(options.direction_momentum)
-    count = max(objective.total_example_count, 1)
-    size_factor = math.sqrt(count / max(view.full_weight_count or 0, count))
+    count = objective.total_example_count
+    size_factor = compute_size_factor(count, view.full_weight_count or 0)
     direction = size_factor * whitening.multiply(mean - momentum * own_part) + momentum * consortium_part
     upload |= {
         **create_segments(layout, weight * direction),
