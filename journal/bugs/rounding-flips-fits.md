@@ -29,6 +29,8 @@ No expected failure that trains a model on its labels is strict any more.
 
 **Cost.** A bank whose labels are mostly false fits its head twice. A plain run that is upgraded shows its aggregator a second factor of each bank.
 
-**Open.** Training itself can still [confuse the classes](latent-classes-confused.md), and a plain run of few banks still depends on its secret factors.
+**Result.** With perturbed last bits, kernels of 8 lanes and NumPy without AVX-512, 803 numeric tests passed and one failed. The BLAS kernels were this machine's.
+
+**Open.** That one, `test_warm_start_with_twice_the_banks_is_as_good_as_a_cold_start`, had 0.969 for a limit of 0.97, and is an expected failure down to 0.9. Training itself can still [confuse the classes](latent-classes-confused.md), and a plain run of few banks still depends on its secret factors.
 
 **Tests.** `tests/models/test_stable_fits.py`; `tests/support/rounding.py` perturbs any test.
