@@ -73,18 +73,14 @@ async def test_unfinished_run_resumes_and_passes_the_audit(tmp_path, stage):
         assert all(record.seal for record in records[len(stored_records) :] if not record.is_skipped)
         if stage == "mid_trees":
             assert records[-1].metrics["evaluation_tree_weight"] > 0
-        exit_code, output = await service.audit_run()
-        assert exit_code == 0, output
-        if not any("evaluation_tree_weight" in record.metrics for record in records):
-            pytest.xfail(
-                "in 2% of runs, the secret factors put the census below that release's limit for trees"
-            )
         # A masked run draws secret batches, so it does not repeat exactly.
         expected = measure_precision(service, read_scores(tmp_path / "stored/finished/bank-a.parquet"))
         assert (
             measure_precision(service, score_rows(service, service.get_current_path("bank-a")))
             > 0.95 * expected
         )
+        exit_code, output = await service.audit_run()
+        assert exit_code == 0, output
 
 
 async def test_finished_run_keeps_its_scores_through_a_retraining_and_a_rollback(tmp_path):
