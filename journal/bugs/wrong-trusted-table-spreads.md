@@ -27,6 +27,7 @@ The second row also has the split by id and the summed census. The trees still t
 
 **What failed.** A weight of 1 over the statistic leaves a wrong table the pull of a typical bank. In one consortium of four that tipped the choice of the prior, and cost 4.7%.
 Without the server's scaling, two cases of `tests/models/test_latent_classes.py` lost most of a correction that they need.
+That scaling at first totalled at least one bank. A second tester gave the other banks no trusted frauds, so the wrong table got its whole weight back, and cost them 29%.
 
 **Why not the noisy rows.** A right correction moves the scores away from the noisy labels, so every new correction would be "found worse". The trusted rows have fitted
 the correction, so the comparison is optimistic about a small one that all banks support. It shows one that harms most of them.

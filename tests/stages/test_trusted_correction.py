@@ -63,7 +63,7 @@ def test_model_without_an_error_is_rarely_changed():
     assert np.mean([change.any() for change in changes]) < 0.02
 
 
-@pytest.mark.parametrize("other_count", [2, 5])
+@pytest.mark.parametrize("other_count", [0, 2, 5])
 def test_one_bank_with_a_wrong_label_column_changes_nothing(other_count):
     rng = np.random.default_rng(0)
     (inputs, logits, _), *others = (draw_bank(rng, np.zeros(SIZE)) for _ in range(1 + other_count))

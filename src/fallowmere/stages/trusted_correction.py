@@ -84,7 +84,7 @@ def fit_change(sums: Segments, change: Vector, head: Vector, present_share: floa
     size = len(change)
     if (agreement := get_scalar(sums, _AGREEMENT)) > _MIN_AGREEMENT / 2:
         # If several banks contradict the model, the error is the model's, and their evidence counts in full.
-        factor = np.float32(max(max(get_scalar(sums, _BANK_COUNT) - 1, 1) / agreement, 1))
+        factor = np.float32(max((get_scalar(sums, _BANK_COUNT) - 1) / agreement, 1))
         sums = {name: factor * cast(Vector, sums[name]) for name in (_GRADIENT, _HESSIAN)}
     upper = np.zeros((size, size))
     upper[np.triu_indices(size)] = sums[_HESSIAN]
