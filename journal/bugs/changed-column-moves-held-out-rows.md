@@ -17,6 +17,9 @@ A second tester saw the same after an upgrade from 8324d74 with `time`, because 
 
 **A regression.** The first version checked a submission's parent under the schema without that field, and so refused every later `--parent current`. A tester found it.
 
+**Hours.** The same tester saw rows move when a table grew past 100 hours: an hour with over 1% of the rows was split by row. The limit is now 10%, which only a table of about
+a day exceeds. Without any limit, a table whose rows share one time would be held out whole or not at all.
+
 **Options not taken.** The index could store a flag for every prefix of the columns, but each needs a sort of all records, on the path of a run's start. The validation table's split
 cannot be computed from the index at all. A stored series could move to ids by holding out both sets for a run, but its tables and its frozen descendants have fitted the new rows.
 

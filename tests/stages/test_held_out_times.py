@@ -68,6 +68,15 @@ def test_hours_are_held_out_whole_unless_the_times_are_coarse():
         np.testing.assert_array_equal(group_stopping_rows(by_row, coarse, len(seconds)), by_row)
 
 
+def test_growing_table_of_a_few_days_keeps_its_held_out_rows():
+    seconds, by_row = 7.3 * np.arange(1, 80_000), np.random.default_rng(0).random(79_999) < 0.08
+    grown = group_stopping_rows(by_row, seconds, len(seconds))
+    for count in (12_000, 45_000):  # One day, and 3.8 days.
+        np.testing.assert_array_equal(
+            group_stopping_rows(by_row[:count], seconds[:count], count), grown[:count]
+        )
+
+
 def write_drifting_banks(directory, change_share, time_name):
     """Fraud follows the column `old`, and from `change_share` of the history on the column `new`."""
 

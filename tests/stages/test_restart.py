@@ -15,7 +15,7 @@ from tests.stages.test_evaluation import finish_run
 from tests.support.frame_banks import write_banks
 
 
-def create_simulator(directory, seed, source="source", **arguments):
+def create_simulator(directory, seed, source="source", row_count=8000, **arguments):
     def create_columns(rng, table_name, row_count):
         amounts, merchants = rng.standard_normal(row_count), rng.integers(100, size=row_count)
         logits = -3.5 + amounts + (merchants % 5 == 1) + 6 * (merchants == 0)
@@ -29,7 +29,7 @@ def create_simulator(directory, seed, source="source", **arguments):
     write_banks(
         directory,
         create_columns,
-        (8000, 500, 10),
+        (row_count, 500, 10),
         seed,
         numeric=("amount",),
         categorical=("merchant",),
@@ -86,6 +86,14 @@ def test_same_rows_are_new_under_another_source_column(parent, tmp_path, source,
     for _ in range(3):
         simulator.run_round(simulator.bank_ids)
     assert restart.is_restarted(simulator.state.get_arrays()) == is_restarted
+
+
+def test_restart_on_too_few_frauds_replaces_no_parent_that_had_enough(parent, tmp_path):
+    simulator = create_simulator(tmp_path / "data", 1, row_count=400, parent=parent)
+    finish_run(simulator)
+    assert restart.is_restarted(simulator.state.get_arrays())
+    metrics = simulator.result.metrics
+    assert (metrics["evaluation_has_few_frauds"], metrics["evaluation_share"]) == (1, 0)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/restart-forgets-absent-bank.md")

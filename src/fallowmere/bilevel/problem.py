@@ -37,6 +37,7 @@ SOURCE_WEIGHTS = "source_weights"  # The logit of the rate at which each source'
 OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private intercepts.
 HEAD_PRECISION = "head_precision"  # The prior precision of a private head's difference from the shared one.
 BANK_COUNT = "bank_count"  # In an evaluated model: the number of banks whose data it has learned.
+HELD_OUT_FRAUD_COUNT = "held_out_fraud_count"  # In a compared model: a lower bound on those of its run.
 ROW_SKETCH = "row_sketch"  # In an evaluated model: which rows it has learned (`bilevel.default.row_sketch`).
 # In a mixture: the bytes of `trees.forest`, and their share of the logit.
 FOREST, TREE_WEIGHT = "forest", "tree_weight"
@@ -71,6 +72,7 @@ EXPORTED_BLOCKS = (
     *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS),
     *(ENTITY_BINS, HISTORY_BINS),
     *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT, ROW_SKETCH),
+    HELD_OUT_FRAUD_COUNT,
 )
 
 

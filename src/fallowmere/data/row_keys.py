@@ -8,7 +8,9 @@ from fallowmere.data.rows import Records, restore_round_amounts
 STOPPING_SHARE = 0.08
 MAX_UNSPLIT_ROW_COUNT = 4
 # The period is about 1 / STOPPING_SHARE, and visits every hour of the week.
-_SECONDS_PER_HOUR, _STOPPING_HOUR_PERIOD, _MAX_HOUR_SHARE = 3600, 13, 0.01
+_SECONDS_PER_HOUR, _STOPPING_HOUR_PERIOD = 3600, 13
+# A row changes its rule when its hour's share falls below this, so only a table of about a day may exceed it.
+_MAX_HOUR_SHARE = 0.1
 # The keys of a block stay in the processor's cache.
 _BLOCK_ROW_COUNT = 8192
 

@@ -18,7 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import CONVERGED, Segments
-from fallowmere.bilevel.arrays import get_scalar
+from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.default.census import compute_size_factor
@@ -36,6 +36,7 @@ from fallowmere.bilevel.problem import (
     BANK_COUNT,
     CORRECTION,
     EFFECTS,
+    HELD_OUT_FRAUD_COUNT,
     ROW_SKETCH,
     Arrays,
     BilevelProblem,
@@ -229,6 +230,8 @@ class EvaluationServer:
         if self.stage.has_parent and self.stage.bank_ratio < 1 and not is_first_revision(state.arrays):
             parent_count = unpack_candidate(state.arrays[DELIVERED])[BANK_COUNT]
             model[BANK_COUNT] = parent_count * (1 - BANK_COUNT_DECAY * (1 - self.stage.bank_ratio))
+        if not is_first_revision(state.arrays) and (share == 1 or not self.stage.has_parent):
+            model[HELD_OUT_FRAUD_COUNT] = create_scalar(losses.fraud_count)
         chosen = self._pack_model(state, model)
         figures = {
             "evaluation_has_parent": float(self.stage.has_parent),
@@ -246,7 +249,9 @@ class EvaluationServer:
         """Return the index of the best of `shares`, and whether that model replaces the parent."""
         ratio, last_index = self.stage.bank_ratio, len(self.stage.shares) - 1
         if losses.fraud_count < MIN_FRAUD_COUNT:
-            return last_index, _has_new_rows(arrays, self.stage.training)
+            parent_count = get_scalar(unpack_candidate(arrays[DELIVERED]), HELD_OUT_FRAUD_COUNT)
+            has_shrunk = parent_count >= max(2 * losses.fraud_count, MIN_FRAUD_COUNT)
+            return last_index, _has_new_rows(arrays, self.stage.training) and not has_shrunk
         quantile = ACCEPTANCE_QUANTILE * float(np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1)))
         has_only_effects = restart.is_frozen(arrays) and not restart.is_fine_tuned(arrays)
         has_only_effects |= self.stage.lacks_banks is True
@@ -342,7 +347,7 @@ def start_evaluation(
 
 
 def _has_new_rows(arrays: Arrays, training: TrainingState) -> bool:
-    """Return whether the run is a cold start on more rows than its parent has learned."""
+    """Return whether the run is a cold start on rows that its parent has not learned."""
     return restart.is_restarted(arrays) and restart.has_parent_sketch(arrays) and not training.evaluated_round
 
 
