@@ -15,7 +15,7 @@ trees learned to read that. Calibration, thresholds and `evaluate` scored the ba
 - Every other use of the bank's rows subtracts the row's copies from the sums. An export cannot subtract, because it has only bins, so the block `history_bins`
   has the bins of each training row without itself. `predict`, the scorer and ONNX do not read it.
 
-The two cases now give 155 alerts for 150, and 0.99 to 1.06 times the requested rate.
+On three seeds, the two cases now give 0.94 to 1.09 times the requested rate, and 102 to 155 alerts for 150.
 
 **Bursts.** A second tester (a model) gave each compromised card four frauds within an hour. A training row then still read the other three, and new rows got a tenth of the alerts.
 With a declared `time`, `history_bins` also omits the entity's rows of a similar age, and they get 0.80 to 0.94. Without it, these tables are those of the second case, whose cards go on having
@@ -26,7 +26,7 @@ the history would remove most of its frauds beside an enriched trusted table.
 
 **Cost.** A bank's export with an entity grows by up to 9 bytes, plus one for each categorical column, for each of at most 564,000 training rows.
 
-**Open.** The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
+**Open.** That shortfall also occurs without the overlap (106), probably because the trees have fitted the rows that set the threshold. The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
 still trains on the copy of a row that the other table holds out.
 
 **Tests.** `tests/stages/test_own_labels.py`, `test_row_without_its_copies_gets_the_columns_of_a_new_row`.

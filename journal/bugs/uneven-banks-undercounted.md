@@ -27,11 +27,12 @@ The first version believed any count. In `test_one_bank_with_huge_updates_in_eve
 impossible sum is ignored, the sum raises N to at most 8,000, and a bank with 100 fraud labels keeps its whole weight.
 
 With the right count, the evaluation still discarded the trees on one of two seeds (0.19 instead of 0.28). The large bank's gain is clipped, and the noise of six banks with about one held-out
-fraud each outweighed it. Their losses now have the square of their factor in training, and four of four seeds keep the trees, at 0.25 to 0.28.
+fraud each outweighed it. Their losses now have the square of their factor in training, and four of four seeds keep the trees in the simulator, at 0.25 to 0.28.
 
 **Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. In a consortium with an N below 8,000, a hostile bank can claim to be the large one.
 With updates at the norm limit, it then leaves 16 small banks an average precision of 0.13 after 30 rounds, instead of 0.18.
 
 **Open.** Plain uploads do not carry the count, because an aggregator could average its factor out. The clipped gain cannot tell the trees' weights apart, so the prior sets 0.34 where 0.55 was 14% better in one run.
+On loaded processes, one of five runs still discarded the trees. The cause was not recorded. If the large bank misses that one round, the others have too few held-out frauds, which would have this effect.
 
 **Tests.** `tests/stages/test_uneven_banks.py`, `test_masked_census_counts_at_least_half_of_the_sum`.

@@ -8,15 +8,20 @@ from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.stratified import CalibrationRows
 from tests.models.test_fraud_model import score_test_rows
 from tests.support.frame_banks import read_test_column, write_banks
-from tests.support.synthetic_banks import run_simulator
+from tests.support.synthetic_banks import MASKED_AND_PLAIN, run_simulator
 
 RATES = np.tile([0.05, 0.0025], 40)
 
 
 @pytest.mark.parametrize(
-    ("numeric", "source_count", "head"), [((), 1, "local"), (("noise",), 1, "local"), ((), 2, "global")]
+    ("numeric", "source_count", "head", "is_masked"),
+    [
+        ((), 1, "local", False),
+        (("noise",), 1, "local", False),
+        *(pytest.param((), 2, "global", *item.values, marks=item.marks) for item in MASKED_AND_PLAIN),
+    ],
 )
-def test_each_category_gets_its_share_of_the_frauds(tmp_path, numeric, source_count, head):
+def test_each_category_gets_its_share_of_the_frauds(tmp_path, numeric, source_count, head, is_masked):
     def create_columns(rng, table_name, row_count):
         merchants = rng.integers(len(RATES), size=row_count)
         return {
@@ -30,8 +35,8 @@ def test_each_category_gets_its_share_of_the_frauds(tmp_path, numeric, source_co
     directory = write_banks(
         tmp_path / "data", create_columns, row_counts, numeric=numeric, categorical=("merchant",)
     )
-    # The secret factors of three plain uploads can make the priors several times too weak.
-    _, scores = score_test_rows(run_simulator(directory, 50, is_masked=True, head=head), directory, "bank-0")
+    simulator = run_simulator(directory, 50, is_masked=is_masked, head=head)
+    _, scores = score_test_rows(simulator, directory, "bank-0")
     merchants = read_test_column(directory, "merchant")
     ratios = np.bincount(merchants, scores) / np.bincount(merchants) / RATES
     assert 0.5 < np.median(ratios[::2]) < 2

@@ -19,7 +19,7 @@ from fallowmere.models.stratified import POSITIVE_SHARE
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
-from tests.support.synthetic_banks import run_simulator
+from tests.support.synthetic_banks import MASKED_AND_PLAIN, run_simulator
 
 # By source: the share of the legitimate rows with a large second column that are labelled as fraud.
 FALSE_POSITIVE_RATES = np.array([0.0, 0.15, 0.8])
@@ -127,10 +127,10 @@ def test_bank_without_trusted_frauds_ranks_almost_as_well_as_the_true_model(simu
     assert best - compute_precision(rows, scores) < 0.3 * (best - unweighted)
 
 
-def test_small_consortium_with_irrelevant_columns_keeps_its_quality_in_a_long_run(tmp_path):
+@pytest.mark.parametrize("is_masked", MASKED_AND_PLAIN)
+def test_small_consortium_with_irrelevant_columns_keeps_its_quality_in_a_long_run(tmp_path, is_masked):
     write_banks(tmp_path, dict.fromkeys(("first", "second", "third"), (-6, 1000)), 30, is_noisy=False)
-    # The secret factors of three plain uploads can make the priors several times too weak.
-    simulator = train_consortium(tmp_path, 80, is_masked=True, head="global")
+    simulator = train_consortium(tmp_path, 80, is_masked=is_masked, head="global")
     rows, scores = score_test_rows(simulator, tmp_path, "first")
     assert compute_precision(rows, scores) > 0.9 * compute_precision(rows, rows.numeric[:, 0])
 

@@ -43,14 +43,17 @@ def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_
     assert_groups_are_calibrated(directory, 1, 0.9)
 
 
+@pytest.mark.parametrize("is_delivered", [True, pytest.param(False, marks=CONFUSED)])
 @pytest.mark.parametrize(("seed", "head"), [(0, "local"), (1, "global")])
-def test_trusted_rows_reveal_the_errors_of_the_source_of_most_frauds(tmp_path, seed, head):
+def test_trusted_rows_reveal_the_errors_of_the_source_of_most_frauds(tmp_path, seed, head, is_delivered):
     def compute_rates(draw):
         return np.where(draw.sources < 2, 0.1 * (draw.values[1] > 1.5), 0.1)
 
     directory = write_consortium(tmp_path / "data", seed, [-7] * 4, (60_000, 4000, 30_000), 2, compute_rates)
     # Before the evaluation's correction, rounding decides on a ratio between 2 and 4. The true one is 1.
-    simulator = run_simulator(directory, is_masked=True, head=head, seed=seed)
+    simulator = run_simulator(
+        directory, 150 if is_delivered else 60, is_masked=is_delivered, head=head, seed=seed
+    )
     rows, scores = score_test_rows(simulator, directory, "bank-0")
     is_night = rows.numeric[:, 1] > np.quantile(rows.numeric[:, 1], 0.93)
     assert scores[is_night].mean() < 2.4 * scores[~is_night].mean()

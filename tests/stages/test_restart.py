@@ -13,6 +13,7 @@ from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from tests.stages.test_evaluation import finish_run
 from tests.support.frame_banks import write_banks
+from tests.support.synthetic_banks import MASKED_AND_PLAIN
 
 
 def create_simulator(directory, seed, source="source", row_count=8000, **arguments):
@@ -39,12 +40,14 @@ def create_simulator(directory, seed, source="source", row_count=8000, **argumen
 
 
 @pytest.fixture(scope="module")
-def parent(tmp_path_factory):
-    simulator = create_simulator(tmp_path_factory.mktemp("parent") / "data", 0, is_masked=True)
+def parent(tmp_path_factory, request):
+    is_masked = getattr(request, "param", True)
+    simulator = create_simulator(tmp_path_factory.mktemp("parent") / "data", 0, is_masked=is_masked)
     finish_run(simulator)
     return simulator.server.export_model(simulator.state)
 
 
+@pytest.mark.parametrize("parent", MASKED_AND_PLAIN, indirect=True)
 @pytest.mark.parametrize("is_small", [True, False])
 def test_only_a_small_consortium_clears_all_but_its_large_effects(parent, tmp_path, monkeypatch, is_small):
     monkeypatch.setattr(restart, "MIN_ADOPTED_CHANGE", 0.5)  # The parent's run is short.

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.data.schema import Schema
@@ -16,6 +17,15 @@ from fallowmere.training.simulator import Simulator
 
 SOURCES = np.array(["clean", "mixed", "noisy"])
 MERCHANT_COUNT = 200
+# For `is_masked`. The secret factors of a few plain uploads can make the priors several times too weak.
+MASKED_AND_PLAIN = [
+    pytest.param(True, id="masked"),
+    pytest.param(
+        False,
+        id="plain",
+        marks=pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/rounding-flips-fits.md"),
+    ),
+]
 
 
 @dataclass(frozen=True)
