@@ -13,7 +13,8 @@ A second tester saw the same after an upgrade from 8324d74 with `time`, because 
 - With `id`, a new series hashes only that, or holds out whole hours with `time`. The hash is that of the validation table, so a reviewed training row is not fitted as a trusted row while it is held out as a noisy one.
 - A record stores its side under that rule and under 8324d74's, and the model's scaling says which holds. A cold start takes the rule of its baseline, so stored series keep theirs.
 - The leader writes into a run's schema which columns the earlier model's split had. Appended columns, or a newly declared `time`, then count in neither split.
-- Two models whose rules or columns differ are not compared, instead of compared wrongly.
+- Two models whose rules or columns differ are not compared, instead of compared wrongly. A warm start that drops `time` is the exception: it cannot have the
+  earlier rows, and was never promoted however much better. Its comparison can only favor the current version.
 
 **A regression.** The first version checked a submission's parent under the schema without that field, and so refused every later `--parent current`. A tester found it.
 

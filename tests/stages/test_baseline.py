@@ -14,7 +14,7 @@ from fallowmere.serving.export import export_model
 from fallowmere.training.blobs import pack_model, read_model_blob
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
-from fallowmere.training.warm_start import check_parent_blob
+from fallowmere.training.warm_start import check_parent_blob, create_baseline_arrays
 from tests.stages.test_evaluation import OPTIONS, assert_equal_models, finish_run
 from tests.support.frame_banks import write_banks
 
@@ -126,6 +126,16 @@ def test_cold_start_holds_out_the_rows_of_its_baseline(tmp_path):
         finish_run(simulator)
         assert (STOPPING_ROWS_BY_IDENTITY in simulator.state.scaling) == is_by_identity
         assert ("baseline_gain" in simulator.result.metrics) == is_compared
+
+
+@pytest.mark.parametrize(("time", "baseline_time", "is_compared"), [(None, "t", True), ("t", None, False)])
+def test_baseline_needs_its_split_only_where_the_run_can_have_it(
+    trained_blob, time, baseline_time, is_compared
+):
+    model = read_model_blob(trained_blob)
+    header = replace(model.header, schema=replace(model.header.schema, time=baseline_time))
+    blob = pack_model(header, model.parameters, model.scaling.to_arrays(), {})
+    assert bool(create_baseline_arrays(blob, SETTINGS, replace(header.schema, time=time))) == is_compared
 
 
 def test_model_that_has_fitted_the_held_out_rows_is_no_baseline(directory):

@@ -136,7 +136,7 @@ def create_baseline_arrays(blob: Buffer, settings: TrainingSettings, schema: Sch
     if (
         {header.settings.algorithm, settings.algorithm} != {"default"}
         or stored.version_one_arrays is not None
-        or stored.header.schema.split_columns != schema.split_columns
+        or not _follows_split(schema, stored.header.schema)
         or (len(names) > 1 and not names <= set(get_args(ModelSize)))
         or any(getattr(header.schema, role) != getattr(schema, role) for role in _FEATURE_ROLES)
     ):
@@ -146,6 +146,11 @@ def create_baseline_arrays(blob: Buffer, settings: TrainingSettings, schema: Sch
     widths = list_table_widths(learner.algorithm, initial_state)
     candidate = pack_candidate(model.parameters, widths)
     return {BASELINE: pack_baseline(header.dimensions, header.settings.head_mode, candidate, model.scaling)}
+
+
+def _follows_split(schema: Schema, earlier: Schema) -> bool:
+    """Return whether `schema` has the split of `earlier`, except for an id or a time that it lacks."""
+    return msgspec.structs.replace(schema, split=earlier.split_columns).split_columns == schema.split_columns
 
 
 def read_warm_start_dimensions(parent: Parent, settings: TrainingSettings) -> Dimensions | None:
@@ -289,7 +294,7 @@ def _read_tensors(parent: Parent, schema: Schema) -> Arrays:
     if has_other_labels and (name := PARAMETERS_PREFIX + ROW_SKETCH) in tensors:
         tensors[name] = clear_sketch_rows(tensors[name])
     # Rows that the parent was trained on must not become held-out rows.
-    if exported.split is not None and exported.split_columns != schema.split_columns:
+    if exported.split is not None and not _follows_split(schema, exported):
         raise InputError(
             f"{parent.name} was trained with split = {msgspec.to_builtins(exported.split)}, which selects "
             "the held-out rows; copy that into the schema"
