@@ -35,7 +35,10 @@ link fault. The product's fixes were checked before that change.
 **What failed.** With the longer timeouts, two replicas on a link of 4 s counted as a majority, and a restarted third could not join them: its requests had the timeout of its own, short link.
 They now follow the serving replica's majority, and each method doubles its own timeout, because listing the members succeeded in between.
 
-**Cost.** Such a pair is now kept, and the third joins it in about 38 virtual seconds; before, a new generation without the slow link took 13. An aggregator that reports but answers no pull is suspended after 6 s instead of 2. A leader on a slow link hands over one probe later. The timeouts for a dead or silent server are unchanged.
+A follower with a tenfold slower disk also won an election in one schedule: its shorter write of the last two took 50 ms, against 14 ms and a required factor of 4. Any change of timing could
+expose that. The order of claims now needs a factor of 2.
+
+**Cost.** Such a pair is now kept, and the third joins it in about 38 virtual seconds; before, a new generation without the slow link took 13. An aggregator that reports but answers no pull is suspended after 6 s instead of 2. A leader on a slow link hands over one probe later. The timeouts for a dead or silent server are unchanged: from a leader's kill to the next commit took 0.84 and 0.87 s before, and 0.89 and 0.87 s after; from a pause, 1.46 and 1.58 s (medians of three).
 
 **What remains.**
 

@@ -20,6 +20,9 @@ from fallowmere.replication.reports import (
 # A timing counts as slow above its threshold, and only if it is this multiple of another replica's.
 SLOW_THRESHOLDS = Timings(cpu=0.008, disk=0.05, transfer=0.05, round_trip=0.03)
 SLOW_RATIOS = Timings(cpu=4, disk=4, transfer=5, round_trip=4)
+# A passive disk time is the shorter of two writes, which understates a slow disk. A handover must be worth
+# its cost, but choosing another claimant costs nothing, so the order of claims weighs it by this factor.
+CLAIM_DISK_FACTOR = 2.0
 # A replica is more central if its mean round trip to the others is shorter by this share and this time.
 CENTRALITY_SHARE = 0.2
 CENTRALITY_SECONDS = 0.008
@@ -67,7 +70,7 @@ def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_c
             report.aggregator_distance,
             # Replicas that resign, for example because they cannot fetch the sums, take turns.
             report.resigned_epoch,
-            _count_faster(report, serving),
+            _count_faster(report, serving, CLAIM_DISK_FACTOR),
             count_more_central(report, serving),
             not report.is_etcd_leader,
             report.name,
@@ -217,8 +220,9 @@ def _is_ineligible(
     return is_lagging or has_just_resigned or bool(is_slow) or _count_faster(report, serving) > 0
 
 
-def _count_faster(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> int:
-    return sum(bool(list_slower_parts(report.health.timings, other.health.timings)) for other in reports)
+def _count_faster(report: ReplicaReport, reports: Sequence[ReplicaReport], disk_factor: float = 1.0) -> int:
+    timings = report.health.timings._replace(disk=disk_factor * report.health.timings.disk)
+    return sum(bool(list_slower_parts(timings, other.health.timings)) for other in reports)
 
 
 def _is_more_central(
