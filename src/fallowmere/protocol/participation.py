@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 
-from fallowmere.protocol.membership import HEARTBEAT_SECONDS, HeldContribution, Latency, Member
+from fallowmere.protocol.membership import HEARTBEAT_SECONDS, HeldContribution, Latency, Member, RunView
 from fallowmere.protocol.messages import Grant, Report, RunReport
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.selection import Predicate
@@ -38,9 +38,11 @@ class RoundParticipation:
         self._run = run
         self._views = {name: member.get_run(run) for name, member in members.items()}
         self.held: dict[str, HeldContribution] = {}
+        self._current_views: list[RunView] = []
         for view in self._views.values():
             if view.report.head_round != round_number - 1:
                 continue
+            self._current_views.append(view)
             if oldest_attempt <= 0 and not revoked_serials:
                 self.held |= view.held
                 continue
@@ -98,8 +100,8 @@ class RoundParticipation:
 
     def get_serial(self, bank: str) -> int:
         """Return the serial number of the certificate under which `bank` uploaded its held contribution."""
-        aggregator, _ = self.held[bank]
-        return self._views[aggregator].report.serials[bank]
+        views = (view for view in self._current_views if view.held.get(bank) == self.held[bank])
+        return next(views).report.serials[bank]
 
     def find_refusal(self, bank: str) -> str | None:
         """Return why `bank` refuses the run, if it does."""
