@@ -14,6 +14,18 @@ and at most 8 of a cohort of equal uploads at the limit instead of 4.5. The tree
 No server can verify one bank's checksum, so a modified bank could have voided every round. The round after an overflow therefore has no checksums, words for any honest sum, and a test at 7 deviations.
 A checksum that is wrong for a sum far within its range ends the checksums for that run. The open round of a run that 8324d74 began has the same test, and the audit recomputes that release's rounds by its rules.
 
+**Measured** in the simulator, on generated data and with trees, by adding the banks' integers without a modulus. Sizes are the means of the same training rounds before and after.
+
+| Cohort, model, dropout | Training upload, kB | Before: rounds, with a wrapped word, noticed | After: rounds, with a wrapped word | Largest word after, of its range |
+| --- | --- | --- | --- | --- |
+| 5 of 16, `small`, none | 72.7 to 78.7 (+8%) | 2,439, 8, 1 | 9,204, 0 | 0.50 |
+| 12 of 30 (`conflicting`), `small`, 20% | | | 1,917, 0 | 0.48 |
+| 20 of 90, `small`, 30% | 83.3 to 95.5 (+15%) | 519, 7, 2 | 2,200, 0 | 0.56 |
+| 60 of 90, `full`, 10% | 137.9 to 162.3 (+18%) | 112, 1, 0 | 562, 0 | 0.45 |
+
+The checksums are 6 bytes a part, about 100 of an upload; the wider words are the rest. No overflow in 13,883 rounds, of which 4,296 trained, bounds the rate only at 2 in 10,000 with 95% confidence. The
+distance of the largest word from its range suggests much less. Only the second row is data on which I had not chosen the ranges. The large network, real sizes and the effect on average precision were not measured.
+
 **Rejected.** The zero padding is no checksum: a wrapped word of a long part changes it by less than the rounding noise. A test at 7 deviations alone needs no format change, but assumes normal words.
 36 deviations for dense parts cost 13% with 60 banks and had no overflow in 3,037 rounds, but one sum filled 78% of its range.
 
