@@ -14,6 +14,9 @@ A round with a seal cannot keep its number, because its masks may have been rele
 The state counts them, the stages never see them, and `rounds.count` excludes them. The record names the banks of the sums that the next one must not nearly repeat.
 That covers every stage but training: a seal of round 1 that is abandoned for one revoked bank would otherwise differ from the next in that bank's histograms.
 
+My first version compared with one earlier sum at a time, and a second tester made it reach the quorum before the second comparison. The banks to leave out are now chosen against all
+of them together (`test_repeated_sum_differs_from_both_earlier_sums_in_a_whole_group`).
+
 **Not done.** A reboot between a seal and its commit still leaves such a record: 1 of 9 abandoned rounds in a record of a service under reboots. A reboot looks like a restore, after which
 another seal may have been released. A second write, which marks the seal as acknowledged and for which the holders wait, would settle that: a marked seal could be completed, and an unmarked one
 retried. It would add a third write and an fsync to every masked round, to save a record that changes nothing (`tests/test_known_issues.py`).

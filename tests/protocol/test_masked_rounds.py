@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from fallowmere.codec.mask_plan import MaskPlan
+from fallowmere.protocol.groups import MIN_GROUP_SIZE
+from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.status import Participation, Phase
-from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC
+from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC, Verdicts
 from tests.protocol.script import LAYOUT, RUN, start_round
 
 MASKING = b"challenge digest and holders"
@@ -197,6 +199,15 @@ def test_rejected_banks_block_a_round_only_if_its_quorum_needs_them(rejected_ban
     assert script.machine.list_blocking_banks(script.now) == ()
     script.advance(2)
     assert script.machine.list_blocking_banks(script.now) == expected_banks
+
+
+def test_repeated_sum_differs_from_both_earlier_sums_in_a_whole_group():
+    earlier_sums = ["abcdefgh", "cdefg"]
+    uploads = {Contribution(bank=bank, digest=bank, attempt=0) for bank in "abcdeg"}
+    # The banks "abcde" have the quorum, and differ from these sums in 3 and 4 banks.
+    sealed = {entry.bank for entry in Verdicts(False, {}).widen_differences(uploads, earlier_sums, quorum=5)}
+    differences = [sealed.symmetric_difference(banks) for banks in earlier_sums]
+    assert min(map(len, differences)) >= MIN_GROUP_SIZE, differences
 
 
 def test_top_ups_never_exceed_what_the_masked_sum_holds():

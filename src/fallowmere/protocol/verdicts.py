@@ -1,6 +1,7 @@
 """Which uploads of an open round may be sealed. A masked one must first pass the key holders' checks."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain, islice, product
 
 from fallowmere.protocol.groups import MIN_GROUP_SIZE
 from fallowmere.protocol.messages import Evidence
@@ -8,6 +9,8 @@ from fallowmere.protocol.records import CommitRecord, Contribution
 
 # Reported as 1 before a round in which each bank uploads nearly the same values as in the previous one.
 REPEATED_SUM_METRIC = "next_repeats_sum"
+# Enough for every choice against two earlier sums, which has at most 5**4.
+MAX_SEARCHED_SUBSET_COUNT = 1000
 
 
 def list_repeated_sums(head: CommitRecord) -> tuple[tuple[str, ...], ...]:
@@ -15,6 +18,11 @@ def list_repeated_sums(head: CommitRecord) -> tuple[tuple[str, ...], ...]:
     if not head.metrics.get(REPEATED_SUM_METRIC):
         return ()
     return tuple(filter(None, [*head.earlier_sums, tuple(entry.bank for entry in head.contributions)]))
+
+
+def _is_separated(contributions: set[Contribution], previous_sums: Sequence[Sequence[str]]) -> bool:
+    banks = {entry.bank for entry in contributions}
+    return not any(0 < len(banks.symmetric_difference(other)) < MIN_GROUP_SIZE for other in previous_sums)
 
 
 class Verdicts:
@@ -70,12 +78,32 @@ class Verdicts:
     def widen_differences(
         self, sealable: set[Contribution], previous_sums: Sequence[Sequence[str]], quorum: int
     ) -> set[Contribution]:
-        """Return the most of `sealable` that `_widen_difference` leaves for each of `previous_sums`."""
+        """Return a part of `sealable` that follows `_widen_difference` for each of `previous_sums`."""
         widened = sealable
         for previous in previous_sums:
             widened = self._widen_difference(widened, previous, quorum)
         # A bank that one comparison leaves out can narrow the difference of another.
-        return sealable if widened == sealable else self.widen_differences(widened, previous_sums, quorum)
+        if not _is_separated(widened, previous_sums):
+            return self._search_subsets(sealable, previous_sums, quorum) or widened
+        return widened
+
+    def _search_subsets(
+        self, sealable: set[Contribution], previous_sums: Sequence[Sequence[str]], quorum: int
+    ) -> set[Contribution] | None:
+        """Choose against all `previous_sums` together. Banks in the same ones are interchangeable."""
+        classes: dict[tuple[bool, ...], list[Contribution]] = {}
+        for entry in sorted(sorted(sealable), key=self._get_min_bank_count, reverse=True):
+            classes.setdefault(tuple(entry.bank in banks for banks in previous_sums), []).append(entry)
+        omissions = (
+            [*(entries[:count] for count in range(min(len(entries), MIN_GROUP_SIZE + 1))), entries]
+            for entries in classes.values()
+        )
+        subsets = (
+            self._apply_minimums(sealable.difference(chain(*omitted)))
+            for omitted in islice(product(*omissions), MAX_SEARCHED_SUBSET_COUNT)
+        )
+        allowed = (item for item in subsets if len(item) >= quorum and _is_separated(item, previous_sums))
+        return max(allowed, key=len, default=None)
 
     def _widen_difference(
         self, sealable: set[Contribution], previous: Sequence[str], quorum: int
