@@ -1,4 +1,4 @@
-"""Expected failures of a run's comparison with its parent. Each asserts what a user would expect."""
+"""A run whose schema lacks the `time` of its parent."""
 
 from contextlib import suppress
 
@@ -15,15 +15,7 @@ from tests.runs.test_parents import export_blob
 from tests.support.frame_banks import write_banks
 
 
-@pytest.mark.parametrize(
-    "time_name",
-    [
-        "time",
-        pytest.param(
-            None, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-        ),
-    ],
-)
+@pytest.mark.parametrize("time_name", ["time", None])
 def test_run_is_compared_with_a_parent_that_declared_a_time_or_is_refused(tmp_path, time_name):
     def create_columns(rng, table_name, row_count):
         amounts, times = rng.standard_normal(row_count), 1_750_000_000 + 601 * np.arange(row_count)
