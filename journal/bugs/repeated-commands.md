@@ -20,6 +20,9 @@ Commands about runs keep a model's request, because an operator may well pause t
 Each promotion and rollback now marks the unfinished runs of that name (`is_overridden`), so this also holds if the operator returns to the version
 that the run has compared. A `resume` of a failed run no longer bypasses the limit of unfinished runs, or gives a schedule two.
 
+A third tester found two more stale requests. A submission whose run was cancelled since returned that run and started none, and a promotion
+survived a submission for its model. Both are now forgotten.
+
 **Rejected.** Request ids that the leader remembers: a repeated `pause` would then return without pausing a run that was resumed in between.
 
 **Limit.** A repeat from another copy of the bundle, or from one that cannot be written, is a new command.

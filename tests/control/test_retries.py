@@ -157,6 +157,26 @@ def test_cancel_after_a_submission_is_no_repeat(tmp_path):
     assert (service.control_run("cancel").id, service.stored.get_status(run)) == (run, "cancelled")
 
 
+def test_submission_after_the_cancellation_of_its_run_is_no_repeat(tmp_path):
+    service = LossyService(tmp_path)
+    (tmp_path / "next.toml").write_text("")
+    with pytest.raises(NoLeaderError):
+        service.submit_run(tmp_path / "next.toml")
+    cancelled = service.control_run("cancel")
+    assert service.submit_run(tmp_path / "next.toml").id != cancelled.id
+
+
+def test_promotion_after_a_submission_for_its_model_is_no_repeat(tmp_path):
+    service = LossyService(tmp_path)
+    service.add_version()
+    with pytest.raises(NoLeaderError):
+        service.promote_version()
+    (tmp_path / "next.toml").write_text("")
+    service.control_run("cancel", service.submit_run(tmp_path / "next.toml").id)
+    service.add_version()
+    assert service.promote_version().current_number == 3
+
+
 def test_repeated_resume_succeeds_after_the_run_has_finished(tmp_path):
     service = LossyService(tmp_path)
     run = service.stored.submit_run()

@@ -15,7 +15,12 @@ from msgspec.structs import replace
 
 from fallowmere.config import NodeConfig
 from fallowmere.control.run_files import convert_period, load_submitted_spec
-from fallowmere.control.submission_ids import discard_requests, reserve_request, reserve_run_id
+from fallowmere.control.submission_ids import (
+    discard_requests,
+    discard_run_id,
+    reserve_request,
+    reserve_run_id,
+)
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import load_operator
@@ -80,7 +85,8 @@ class Service:
             parent_run=None if parent_run is None else self._resolve_id(parent_run),
         )
         content = msgspec.json.encode(request, order="deterministic")
-        discard_requests(self._operator.state_directory, _RUNS_SUBJECT)
+        for subject in (_RUNS_SUBJECT, request.spec.name):
+            discard_requests(self._operator.state_directory, subject)
         with reserve_run_id(self._operator.state_directory, content) as run_id:
             status = self._send_request(replace(request, spec=replace(request.spec, id=run_id)))
         return get_entry(status, run_id)
@@ -108,6 +114,7 @@ class Service:
             lambda: requests.ControlRun(self._resolve_id(run_id), action),
         ) as request:
             assert isinstance(request, requests.ControlRun)
+            discard_run_id(self._operator.state_directory, request.id)
             return get_entry(self._send_request(request), request.id)
 
     def wait_for_run(

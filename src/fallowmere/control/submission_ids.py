@@ -56,6 +56,13 @@ def discard_requests(state_directory: Path, subject: str, kept_name: str = "") -
                 _delete_file(path)
 
 
+def discard_run_id(state_directory: Path, run_id: str) -> None:
+    """Forget the unanswered submission of `run_id`. A command for that run shows that it has arrived."""
+    with suppress(OSError):
+        for path in (state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(f"*.{run_id}"):
+            _delete_file(path)
+
+
 @contextmanager
 def _reserve_file(state_directory: Path, name: str) -> Iterator[Path]:
     """Yield the file `NAME.ID`, which stands for a command until the leader has answered.
