@@ -137,3 +137,4 @@ The authors, and the testers and reviewers that they name, are language models.
 - [Simulating the real replication code](consensus-simulation.md)
 - [Design review](design-review.md)
 - [Thirty simulated days](thirty-days.md)
+- [How often a retraining promotes a worse version](retraining-property.md)

@@ -6,8 +6,13 @@ The testers, reviewers and developers that they name are language models. [docs/
 ## Tables
 
 - [One added row moved the held-out rows](added-row-changes-id-column.md)
+- [After an append, a `touch` left only the appended rows in the index](appended-part-stands-for-file.md)
 - [One merchant was two categories in a CSV file with backslash escapes](backslashes-unescaped-by-row.md)
+- [An appended or shifted column moved the held-out rows](changed-column-moves-held-out-rows.md)
+- [After one marker, a following client ignored every table without one](deleted-marker-never-forgotten.md)
+- [`predict` failed on category columns in several row groups](dictionaries-overflow-sample.md)
 - [Two extra columns with one name stopped a client](duplicate-extra-column.md)
+- [A run with other columns accepted an emptied table](emptied-table-under-another-schema.md)
 - [`export` during a table rewrite deleted the running client's cache](export-deletes-client-cache.md)
 - [A client without a cache fitted its head to a half-written table](first-index-of-half-written-table.md)
 - [The final head was fitted to replaced tables](head-from-previous-rows.md)
@@ -40,17 +45,22 @@ The testers, reviewers and developers that they name are language models. [docs/
 
 ## The model
 
+- [An appended category deleted the trees, and that version was promoted](added-column-drops-trees.md)
 - [The baselines predicted a small part of the frauds](baselines-miscalibrated.md)
+- [Calibration made a strong bounded column constant](bounded-column-made-constant.md)
 - [The census's error decided how much a run overfitted](census-error-overfits.md)
 - [The trusted correction changed a bank's fraud rate](correction-shifts-fraud-rate.md)
 - [A custom model's validation loss read the evaluation rows, and was 0 if not measured](custom-model-validation-loss.md)
+- [One hour of final rows set the whole reporting curve](delay-curve-from-few-final-rows.md)
 - [The dense layers can overfit late in a run](dense-layers-overfit-late.md)
 - [A stored run was misread after its custom model's file was edited](edited-custom-model.md)
 - [An enriched trusted table multiplied the scores](enriched-trusted-table.md)
+- [A row's entity statistics contained its own label](entity-statistics-contain-own-label.md)
 - [Rows with equal features were held out wrongly, in two ways](equal-rows-held-out-together.md)
 - [Every upload of an ordinary run counted as clipped](every-upload-counted-as-clipped.md)
 - [FedNest memorized the trusted frauds of a small consortium](fednest-memorizes-trusted-frauds.md)
 - [Few trusted frauds misled the new error model](few-trusted-frauds-mislead-error-model.md)
+- [A full vocabulary took no new value](full-vocabulary-never-changes.md)
 - [A time column and late labels collapsed the scores of new rows](late-labels-collapse-scores.md)
 - [The likelihood confuses frauds and label errors (partly open)](latent-classes-confused.md)
 - [Categories with equal fraud rates got very different scores](low-risk-scores-scatter.md)
@@ -61,9 +71,12 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [An unedited custom model with functional dropout was refused](random-model-refused-as-edited.md)
 - [A rare null code was read as a number](rare-null-code.md)
 - [Two tree sums gave an absent bank's fraud count](repeated-hessian-totals.md)
+- [A retraining forgot what an absent bank had taught](restart-forgets-absent-bank.md)
 - [A restart forgot which merchants were new](restart-forgets-new-merchants.md)
 - [The round after a restart was lost](restart-overflows-masked-sum.md)
 - [A resumed run of 8a9433c went on revealing labels](resumed-run-reveals-labels.md)
+- [Rounding decided the priors of a plain run, and whether a head believed its labels](rounding-flips-fits.md)
+- [The banks' secret factors decided whether a run of 8324d74 grew trees](secret-factors-decide-trees.md)
 - [Concurrent merges shared one BLAS thread limit](shared-blas-limit.md)
 - [Errors that sources share were learned as frauds (open before convergence)](shared-errors-learned-as-frauds.md)
 - [Skewed counts were limited like time columns](skewed-counts-taken-for-times.md)
@@ -77,31 +90,44 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Five tests were changed after they failed, with no independent check](tests-weakened-after-failing.md)
 - [A training table with one label gave wrong fraud rates](training-table-with-one-label.md)
 - [Large banks memorized their trusted rows](trusted-rows-memorized.md)
+- [With very uneven banks, 16,500 fraud labels counted as a few hundred](uneven-banks-undercounted.md)
 - [The audit of a warm start depended on the string hash seed](view-depends-on-hash-seed.md)
 - [A warm start from 8a9433c discarded a custom model's embedding tables](warm-start-discards-custom-table.md)
 - [A warm start from a plain export dropped the values of banks that missed round 1](warm-start-drops-absent-values.md)
 - [A warm start from 9d71605 keeps its shared null codes and its spellings](warm-start-keeps-encoding.md)
 - [A warm start could end below its export](warm-start-with-fewer-banks.md)
+- [One bank's wrong validation table lowered every bank's precision](wrong-trusted-table-spreads.md)
 
 ## Exports, scores and explanations
 
 - [A real amount was read as null](amount-read-as-null.md)
 - [`12.500` was read as a fraction without evidence](assumed-decimal-point.md)
+- [`current` kept a head that had been fitted again](current-keeps-replaced-head.md)
+- [A bank could not export the current version after 16 later runs](current-version-not-served.md)
+- [An empty numba cache file failed a run](damaged-kernel-cache.md)
 - [`evaluate --data` scored a model of 9d71605 on rows that it had fitted](evaluation-on-fitted-rows.md)
 - [`explain` cleared a rule source and blamed exact sources](explain-clears-rule-source.md)
 - [`explain` blamed the exact labels of a down-sampled table](explain-downsampled-table.md)
 - [`explain` described a half-written table](explain-reads-partial-table.md)
 - [`explain` blamed exact labels for undeclared down-sampling](explain-undeclared-downsampling.md)
 - [`explain` printed error rates that the evidence does not determine](explain-unidentified-rates.md)
+- [After a rollback within one run, `export` gave the withdrawn version](export-ignores-rollback.md)
+- [A custom model that was installed later was trained and never exported](export-server-lacks-custom-model.md)
+- [A network of one day's rows replaced one of 40 days' rows](few-rows-replace-current-version.md)
+- [`evaluate` paired scores by position if the ids differed in case](id-case-pairs-by-position.md)
 - [`predict --key` refused a label column with nulls](label-as-key-refused.md)
 - [Outputs replaced inputs, links and pipes](outputs-replace-inputs.md)
 - [Other users and older runtimes could not read the outputs](outputs-unusable-by-other-programs.md)
+- [Reasons printed bytes literals, and named unknown segments](reasons-misspell-values.md)
 - [Repeated warm starts on the same rows lost quality](repeated-warm-starts-overfit.md)
+- [A scorer stayed on a rolled-back version after one failed read](scorer-forgets-failed-load.md)
+- [The scorer read row labels as values](scorer-reads-mapping-keys.md)
 - [`evaluate --scores` named the worse model as better](scores-rounded-to-float32.md)
 - [Damaged files changed scores without an error](stored-bytes-trusted.md)
 - [A warm start across algorithms delivered a damaged model](warm-start-algorithm.md)
 - [`--model full` with a small warm start trained the small model](warm-start-model-size.md)
 - [Written tables had one column, formulas or a traceback](written-tables.md)
+- [One wrong time made every row an alert](wrong-time-counts-days.md)
 
 ## Rounds, the budget and connections
 
@@ -114,6 +140,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A restarted bank got no work until the attempt timed out](decline-outlives-its-process.md)
 - [A bank that declined for lack of budget never got its payload's outcome](declined-payload-gets-no-outcome.md)
 - [A bank's export added a missing bank without a name to the status](export-adds-nameless-bank.md)
+- [An extended run stalled at an aggregator that had restarted first](extended-run-has-no-challenge.md)
 - [A bank kept returning to a path that ended its connection during each upload](failback-after-lost-uploads.md)
 - [A bank kept returning to an aggregator that its uploads did not reach](failback-to-cut-uplink.md)
 - [A lower timeout released open grants early](grant-expiry-follows-settings.md)
@@ -125,19 +152,25 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [After a pause of the leader, a bank uploaded twice](leader-pause-made-an-aggregator-lag.md)
 - [Healthy leaves were suspended as slower than the root](leaves-suspended-for-the-tree.md)
 - [Downloads and waits for budget outlasted their round](obsolete-work-not-cancelled.md)
+- [A fault of one run ended every leader, or the run for good](one-run-ends-the-service.md)
 - [A bank stayed with an aggregator that it could hear but not reach](one-way-cut-holds-bank.md)
 - [Open grants stalled a run after a clean stop](open-grants-after-clean-stop.md)
+- [An open round or a stored seal outlived the members, quorum and keys it was made under](open-round-outlives-its-settings.md)
 - [A head of a partial table stayed until the next start](partial-head-until-restart.md)
 - [A proxy password outside Latin-1 crashed the client](proxy-password-outside-latin1.md)
 - [A pulled sum of the first masked round was always refused](pulled-masked-census-refused.md)
 - [Refused handshakes delayed a bank for minutes](refused-start-delays-bank.md)
+- [A repeated `model rollback` went back two versions](repeated-commands.md)
 - [Earlier predictions stayed when the test table was being replaced](replaced-test-table.md)
 - [A restarted bank went back to the rounds of restored coordinators](restarted-bank-forgets-round.md)
 - [A restarted bank never caught up](restarted-bank-never-catches-up.md)
+- [Each restore of a bank's directory renewed the allowance of `preflight`](restored-meter-ignores-copy.md)
 - [A revoked certificate spent the budget of the readmitted bank](revoked-certificate-spends-budget.md)
 - [A starting replica accepted revocations from a revoked coordinator](revoked-coordinator-revokes-members.md)
+- [A round without a sum was committed empty, and counted](round-without-sum-counts.md)
 - [Banks paid for a second upload after the leader's quick restart](second-upload-after-failover.md)
 - [Servers assumed too much about their hosts](servers-and-their-hosts.md)
+- [Stalls of the run service and its clients](service-limits-and-hangs.md)
 - [Slow banks were rarely or never merged](slow-banks-starved.md)
 - [A slow uplink of an aggregator deposed the leader in every round](slow-uplink-deposes-leader.md)
 - [A bank spent its budget on one stale payload](stale-payload-resent.md)
@@ -153,6 +186,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [An aggregator that made rounds outlast their timeout was never suspended](very-slow-aggregator-not-suspended.md)
 - [A running bank trained on a view that mixed two histories](view-of-lost-round-kept.md)
 - [A bank that lost its state was counted as a new bank](wiped-bank-counted-again.md)
+- [A masked sum that had wrapped around was merged](wrapped-sum-merged.md)
 
 ## Replication and recovery
 
@@ -162,6 +196,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A backup of a follower lacked the view of a second run](backup-lacks-other-runs-blobs.md)
 - [A backup without `mirror.sqlite-wal` lost records when it was restored](backup-without-wal.md)
 - [A bank exported the old last round of an extended run](bank-exports-round-before-extension.md)
+- [After a restore, banks kept the lost version and refused the schedule's run](banks-ignore-restored-catalog.md)
 - [A seed with blocked etcd ports gave no cause](blocked-etcd-ports-have-no-cause.md)
 - [A lost directive lost the catalog for good](catalog-sent-once.md)
 - [A changed list of coordinators lost committed rounds](changed-coordinator-set.md)
@@ -169,6 +204,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Two replicas without a link started generations against each other forever](competing-seeds.md)
 - [A zeroed sector of the mirror, or one digit in the log, crashed every start](damaged-file-crashes-replica.md)
 - [A deposed leader made the aggregators discard their uploads](deposed-leader-discards-uploads.md)
+- [A distant follower never caught up while masked rounds committed](distant-follower-never-catches-up.md)
 - [An emptied coordinator could take a stored run for one that it had helped to begin](emptied-replica-misses-round-zero.md)
 - [Emptying the state directories lost the key of a warm start](emptied-state-loses-category-key.md)
 - [With equally slow disks, the leader handed over](equal-disks-cause-handover.md)
@@ -199,6 +235,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A pause of the seed delayed commits by a further 30 s](paused-seed-waits-for-export.md)
 - [Two planted bugs of the consensus simulation were caught only by chance](planted-bugs-caught-by-chance.md)
 - [A joining replica removed the member of another that had just joined](promoted-member-removed.md)
+- [A replica served before it had the archive](replica-serves-before-its-archive.md)
 - [A restarted replica served without a blob whose only holder had just become unreachable](replica-serves-without-retained-blob.md)
 - [The replica set of an older state directory was guessed](replica-set-inferred.md)
 - [A restored state directory passed for the original](restored-directory-reuses-inodes.md)
@@ -206,21 +243,30 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Two replicas that returned after an override did not rejoin](returning-replicas-block-each-other.md)
 - [A run that killed its leader did so at every leader, without end](run-kills-each-leader.md)
 - [Nothing told one run from the next](runs-without-identity.md)
+- [A part of a large seal was taken for a reference](seal-part-taken-for-reference.md)
 - [A seed that lacked one old blob and one link blocked all replicas](seed-waits-for-retained-blob.md)
 - [`simulate --output` overwrote a deployment's bundles](simulate-overwrites-bundles.md)
+- [One slow disk kept all replicas from starting a generation](slow-disk-blocks-new-generation.md)
 - [Slow Raft elections ended one generation after another](slow-elections-end-generations.md)
 - [Slow name lookups keep replicas out (partly fixed)](slow-lookups-keep-replicas-out.md)
+- [Slow servers were taken for dead ones](slow-taken-for-dead.md)
 - [A follower dropped its only copy of an acknowledged state](staged-state-dropped.md)
 - [A test emptied an aggregator that had not started yet](test-deletes-state-too-early.md)
 - [With two of five replicas down, two overlapping restarts stopped commits](two-restarts-of-five.md)
 - [An unfinished run was taken for the next one, whose warm start had the same path](unfinished-run-ignores-new-warm-start.md)
+- [`finished_runs` deleted the states of unfinished runs](unfinished-runs-expired.md)
 - [No replica of five could rejoin while a dead one's host name did not resolve](unresolvable-member-blocks-join.md)
+- [Replicas that were upgraded before round 1 waited for each other](upgrade-before-first-round.md)
 - [Some deployments of 8a9433c could not go on after the upgrade](upgrade-breaks-stored-deployment.md)
 - [A run of an earlier release was taken for the next one](upgraded-run-taken-for-next.md)
 - [Another copy of the warm start kept coordinators from leading](warm-start-digest-blocks-failover.md)
+- [Two replicas of three waited for the third after plain restarts](witness-forgets-earlier-processes.md)
 
 ## Certificates, keys and privacy
 
+- [Added banks moved others to another half of their selection group](added-banks-split-groups.md)
+- [A misspelled or deleted key widened a bank's policy](approval-files-fail-open.md)
+- [An `[approval]` table refused the masked first run](approval-judges-bundle-stages.md)
 - [The child of a warm start added the whole base tables again](base-table-scale-lost.md)
 - [`provision` deleted the category key of a run that was still going](category-key-deleted-by-provision.md)
 - [The documented change of the category key kept the key](category-key-survives-new-run.md)
@@ -242,8 +288,10 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`revoke` missed certificates that a restored registry lacks](revoke-misses-readmission.md)
 - [`revoke` missed a new key that no server had seen](revoke-misses-unseen-key.md)
 - [`revoke` reported that it had no effect when it had](revoke-reports-no-effect.md)
+- [Replacing the category key stopped schedules and warm starts](schedule-keeps-replaced-key.md)
 - [A departed bank held the next run's category key](second-departure-keeps-category-key.md)
 - [Masked sums of small matrices overflowed](small-matrix-overflow.md)
+- [A stored payload bypassed the bank's policy](stored-payload-ignores-policy.md)
 - [An undone edit of `[training]` gave the bundles today's defaults](undone-edit-loses-defaults.md)
 - [An undone edit overwrote the run's category key](undone-edit-ships-new-category-key.md)
 - [The systemd unit could not bind an etcd port below 1024](unit-without-etcd-port-capability.md)
@@ -255,6 +303,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`audit` reported two payloads after `revoke` and `rekey`](audit-after-revoke-and-rekey.md)
 - [The audit judged an upgraded run's rounds by later coordinators](audit-after-upgrade-and-new-coordinators.md)
 - [`audit` applied the present settings to all rounds](audit-applies-present-settings.md)
+- [`audit` blamed round 0 of every large network](audit-blames-large-network.md)
 - [`audit` dated a payload by an older grant](audit-dates-payload-by-grant.md)
 - [`audit` reported a false merge in the last round of a baseline](audit-depends-on-option-order.md)
 - [After a restore, `audit` said that durability held](audit-hides-restored-loss.md)
@@ -263,6 +312,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`audit` passed without the servers' evidence](audit-passes-without-evidence.md)
 - [The audit passed a finished run without its final model](audit-passes-without-final-round.md)
 - [`audit` took files that it was not given for lost rounds](audit-takes-missing-files-for-loss.md)
+- [The audit blamed correct runs whose leader's log was lost, and passed false metrics](audit-trusts-missing-leader-logs.md)
 - [A trained run of 8a9433c was reported as untrained after the upgrade](converted-run-reported-untrained.md)
 - [`dashboard` exited if it was started just after `simulate`](dashboard-exits-before-run-exists.md)
 - [One declining bank hid the missing ones in `status`](declining-bank-hides-missing-banks.md)
@@ -275,6 +325,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [The dashboard reported a stall when a wait for budget ended](stall-after-budget-wait.md)
 - [`status` did not name lost rounds while the aggregators kept running](status-hides-lost-rounds.md)
 - [`status` and the dashboard stated causes and times that they did not know](status-states-unknown-causes.md)
+- [`status` took its cache for the present, and one run for the service](status-takes-cache-for-present.md)
 - [A working model with tied scores was called untrained](tied-scores-reported-untrained.md)
 - [A working model was declared untrained](verdict-without-evidence.md)
 - [Conclusions that the evidence did not support](verdicts-without-intervals.md)
@@ -288,6 +339,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A run with injected faults stalled in the fault proxy](fault-proxy-congestion.md)
 - [The independent check missed three of five planted bugs](independent-check-misses-planted-bugs.md)
 - [A following client crashed under conda's Python (fixed)](python-without-memfd.md)
+- [Tests failed on processes that were exiting, or not yet stopped](racy-process-tests.md)
 - [A backup that was copied over a crashed replica never served](restore-over-stale-wal.md)
 - [A shared scorer could stay on a version that was rolled back (fixed)](scorer-threads-keep-old-version.md)
 - [The tests filled the disk](tests-fill-the-disk.md)
