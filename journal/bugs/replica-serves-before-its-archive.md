@@ -27,6 +27,10 @@ also accepts a peer's finding that all lack it.
 That is 0.1 to 0.2 ms for each blob at a restart and 2.6 ms at an empty disk, plus the bytes. By extrapolation, a year of daily runs (110 GB) takes two minutes to verify at 1 GB/s and 15 minutes to fetch at
 1 Gbit/s, and a year of continuous rounds 14 times that. The other replicas commit meanwhile; after a restart of all, nothing commits for the time of the verification.
 
+**After an upgrade.** A later tester deleted states of 8324d74's older runs on one disk while another replica lagged. They counted as possibly expired, so the
+damaged replica served without them, and replacing the third disk lost 184 of 200. Without `finished_runs`, such a state now needs the same answers as any other. The cost: if
+8324d74 deleted states and the setting was removed since, a start waits for all three replicas. With the setting, the weaker rule remains for those states.
+
 **What remains.** A replica's etcd member votes on the order of writes while the replica fetches. It stores nothing durably, and only a serving replica's fsync counts towards a majority.
 
 **Tests.** `tests/simulation/test_archive.py`, and the schedules `replaced-disks` and `corrupted-archives`, which now run without any background repair.

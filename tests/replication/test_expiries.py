@@ -8,6 +8,7 @@ from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.commit_log import CommitLog
 from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
 from fallowmere.replication.log.expiries import STREAMS_PER_KEY, Expiries, decode_expiries, encode_expiries
+from fallowmere.replication.log.index import LogIndex
 from fallowmere.replication.reports import Watermark
 from fallowmere.replication.storage import open_storage
 from fallowmere.replication.writes import DATA_PREFIX
@@ -85,6 +86,15 @@ def test_states_that_an_earlier_release_may_have_deleted_are_kept_but_not_requir
         == index.list_optional_blobs()
         == (states if is_optional else set())
     )
+
+
+@pytest.mark.parametrize("finished_runs", [None, 2])
+def test_absent_state_of_an_earlier_release_is_damage_without_finished_runs(tmp_path, finished_runs):
+    entries = load_index(tmp_path, ROUNDS, Expiries()).list_summaries(0, len(ROUNDS))
+    retention = RetentionSettings(recent_rounds=2, finished_runs=finished_runs)
+    index = LogIndex(COMMIT_RECORD_CODEC, retention, entries)
+    assert index.list_optional_blobs() == {"a0", "a1", "a2"}
+    assert ("a1" in index.list_expected_blobs()) == (finished_runs is None)
 
 
 def test_each_further_stream_changes_one_key():

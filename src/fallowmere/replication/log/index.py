@@ -172,6 +172,11 @@ class LogIndex:
             digests.update(self._summaries[head_index].blobs)
         return digests - self.list_optional_blobs()
 
+    def list_expected_blobs(self) -> set[str]:
+        """Return the blobs whose absence is damage, unless an earlier `[retention]` has deleted them."""
+        keeps_all_runs = self._retention.finished_runs is None
+        return self.list_required_blobs() | (self.list_optional_blobs() if keeps_all_runs else set())
+
     def list_optional_blobs(self) -> set[str]:
         """Return the states that an earlier release may have deleted on every replica, without a write.
 

@@ -232,7 +232,7 @@ class Blobs:
         self._examined_index, previous_count, requested_digests = -1, math.inf, set[str]()
         while 0 < len(digests := sorted(set(self._list_missing()) - requested_digests)) < previous_count:
             # An earlier `[retention]` may have deleted the others everywhere.
-            required_digests = self._storage.log.list_required_blobs() | self._corrupt_digests
+            required_digests = self._storage.log.list_expected_blobs() | self._corrupt_digests
             await _run_concurrently(restore_blob, digests)
             previous_count = len(digests)
             requested_digests.update(digests)
