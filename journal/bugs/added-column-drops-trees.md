@@ -20,5 +20,7 @@ The reported case now goes from 0.236 to 0.238.
 
 **Cost.** A run with an appended category is a whole restart. A run of an earlier release that is still in progress has no such baseline, and needs `model promote`.
 "Found worse" now needs a loss of over 0.001 nats: the folds of the entity statistics change with the columns, which made a kept parent significantly worse than itself by less than that.
+That margin first applied to the lower bound of the interval. A record check with five replicas then saw a loss of 0.029 (0.0008 to 0.058) promoted, so it now applies to the estimate
+(`test_significant_loss_is_accepted_only_if_it_is_negligible`).
 
 **Test.** `tests/benchmarks/test_retraining.py`, `tests/training/test_added_columns.py`, `tests/runs/test_versions.py`, `tests/stages/test_mixture.py`.

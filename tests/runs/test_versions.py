@@ -4,6 +4,7 @@ import pytest
 
 from fallowmere.errors import InputError
 from fallowmere.runs.lifecycle import control_run, record_commit
+from fallowmere.runs.promotion import judge_against_baseline
 from fallowmere.runs.state import create_catalog
 from fallowmere.runs.status import RunEvent
 from tests.runs.states import (
@@ -129,3 +130,11 @@ def test_interim_version_is_replaced_by_its_run_and_is_no_parent_until_then():
     # These figures compare the network with a `warm_start` file, which is no version.
     service.finish_run(PROVISIONED_RUN, describe_parent_gain(-2))
     assert service.state.runs[run].parent_version == service.get_current_number() == 2
+
+
+@pytest.mark.parametrize(
+    ("gains", "expected"), [((-0.058, -0.029, -0.0008), False), ((-0.0006, -0.0004, -0.0002), True)]
+)
+def test_significant_loss_is_accepted_only_if_it_is_negligible(gains, expected):
+    metrics = dict(zip(("baseline_gain_low", "baseline_gain", "baseline_gain_high"), gains, strict=True))
+    assert judge_against_baseline(metrics, 1, is_parent=False)[0] == expected

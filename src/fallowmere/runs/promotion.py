@@ -94,6 +94,6 @@ def judge_against_baseline(metrics: Mapping[str, float], baseline: int, is_paren
 
 
 def _judge_comparison(comparison: Comparison) -> tuple[bool, str]:
-    if comparison.lower_bound > NEGLIGIBLE_LOSS:
+    if comparison.lower_bound > 0 and comparison.loss_difference > NEGLIGIBLE_LOSS:
         return False, f"its evaluation found it worse than version {comparison.baseline}"
     return True, f"its evaluation did not find it worse than version {comparison.baseline}"
