@@ -184,3 +184,8 @@ Sets A and B are the two copies of the network. *Stolen* is the largest share of
 
 **What stands in the way of twice the limit.** A hundred rounds of 1.1 s need 0.35 s each after the last upload, of which three sequential round trips and a delta of 3.7 MB to two followers are most.
 The launch and the exports take 30 s on saturated cores, with [flat profiles](bank-critical-path.md). The remaining cheaper rounds that were tried also lowered the quality.
+
+## The fifth question for separate machines
+
+The fixes since 31eff155 widened the masked words and changed the model's counts. Where does the time of 915eace go, and is its model still useful? One run on the reference network
+answers that. A second cluster then times the speed work against 915eace alternately, on three seeds and under more load. One machine holds neither the tables nor the links.
