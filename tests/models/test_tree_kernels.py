@@ -1,8 +1,9 @@
-"""The kernels that score with the trees agree with the plain definitions, and need no numba."""
+"""The kernels of the trees agree with the plain definitions, and need no numba."""
 
 import subprocess
 import sys
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -60,13 +61,13 @@ def test_too_few_columns_are_refused():
         EntityLookup([table]).find_bins(np.zeros((2, 1), np.uint64))
 
 
-def test_scoring_with_trees_imports_no_numba():
+def test_growing_and_scoring_trees_imports_no_numba():
     script = """
 import sys
-import numpy as np
 from fallowmere.models.fraud.tree_member import FlatForest
-from fallowmere.trees.tree import Tree
-FlatForest([Tree.create_root()]).compute_logits(np.zeros((1, 1), np.uint8))
+from tests.trees.test_trees import draw_rows, train_forest
+rows = draw_rows(0)[0]
+FlatForest(train_forest([rows], last_round=6).trees).compute_logits(rows.bins)
 assert "numba" not in sys.modules
 """
-    subprocess.run([sys.executable, "-c", script], check=True)
+    subprocess.run([sys.executable, "-c", script], check=True, cwd=Path(__file__).parents[2])

@@ -11,8 +11,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fallowmere.trees.kernels import Bins, Floats, load_kernels
-from fallowmere.trees.plan import Plan
+from fallowmere.trees.kernels import Bins, Floats, load_tree_kernel
+from fallowmere.trees.plan import Plan, Query
 from fallowmere.trees.tree import Tree, compute_logits
 
 MAX_FRAUD_MASS = 1500.0
@@ -83,15 +83,32 @@ def compute_upload(
     probabilities = _compute_inclusion_probabilities(np.sqrt(gradients**2 + hessians**2), max_row_count)
     indices = np.flatnonzero(rng.random(len(probabilities), np.float32) < probabilities)
     bins = rows.bins.take(indices, axis=0)
-    derivatives = (gradients[indices] + np.complex64(1j) * hessians[indices]) / probabilities[indices]
+    derivatives = np.column_stack([gradients[indices], hessians[indices]])
+    derivatives *= np.reciprocal(probabilities[indices, None])
     upload = np.zeros(plan.size, np.float32)
     for query, histograms in zip(plan.queries, plan.split_upload(upload), strict=True):
-        slots = np.full(len(query.tree.columns), -1, np.int32)
-        slots[query.leaves] = np.arange(len(query.leaves))
-        row_slots = slots.take(query.tree.find_leaves(bins))
-        sums = histograms.view(np.complex64)[:, :, 0]
-        load_kernels().add_to_histograms(sums, bins, row_slots, derivatives, query.columns, query.cells)
+        _add_to_histograms(histograms, query, bins, derivatives)
     return upload
+
+
+def _add_to_histograms(histograms: Floats, query: Query, bins: Bins, derivatives: Floats) -> None:
+    is_queried, slots = np.zeros((2, len(query.tree.columns)), np.int32)
+    is_queried[query.leaves], slots[query.leaves] = 1, np.arange(len(query.leaves))
+    leaves = query.tree.find_leaves(bins)
+    rows = np.flatnonzero(is_queried.take(leaves))
+    load_tree_kernel("histograms")(
+        len(rows),
+        rows,
+        slots.take(leaves),
+        bins.shape[1],
+        np.ascontiguousarray(bins, np.uint8),
+        np.ascontiguousarray(derivatives, np.float32),
+        len(query.columns),
+        np.ascontiguousarray(query.columns, np.int32),
+        np.ascontiguousarray(query.cells, np.int32),
+        histograms.shape[1],
+        histograms,
+    )
 
 
 def _compute_derivatives(rows: TrainingRows, logits: Floats, intercept: float) -> tuple[Floats, Floats]:

@@ -5,11 +5,12 @@ frequency in the consortium. The numeric columns come first.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.trees.kernels import Bins, Flags, Floats, Integers, load_kernels
+from fallowmere.trees.kernels import Bins, Flags, Floats, Integers
 
 BIN_COUNT = 256
 NULL_BIN = 0  # Also holds the categories without a rank.
@@ -93,8 +94,19 @@ class Binning:
         A numeric column has at most `cell_count` cells, whose edges move with its shift in [0, 1). Other
         shifts in later rounds therefore reach the other thresholds. A column's first cell is NULL_BIN alone.
         """
-        cells, starts = np.empty((len(columns), BIN_COUNT), np.int32), np.empty(len(columns) + 1, np.int32)
-        load_kernels().assign_cells(
-            cells, starts, self.positions, self.ranks, self.is_categorical, columns, shifts, cell_count
-        )
-        return cells, starts
+        cells = self.ranks[columns]
+        merged = np.flatnonzero(~self.is_categorical[columns] & (cells[:, -1] >= cell_count))
+        positions = self._filled_positions[columns[merged]]
+        intervals = np.floor(positions * np.float32(cell_count - 2) + shifts[merged, None])
+        cells[merged, 1:] = (intervals[:, 1:] > intervals[:, :-1]).cumsum(axis=1, dtype=np.int32)
+        np.maximum(cells, 1, out=cells)
+        cells[:, NULL_BIN] = 0
+        starts = np.zeros(len(columns) + 1, np.int32)
+        np.cumsum(cells[:, -1] + 1, out=starts[1:])
+        return cells + starts[:-1, None], starts
+
+    @cached_property
+    def _filled_positions(self) -> Floats:
+        """`positions`, in which a bin without mass joins the preceding bin. Before the first mass, -inf."""
+        has_mass = np.diff(self.ranks, prepend=0) > 0
+        return np.maximum.accumulate(np.where(has_mass, self.positions, np.float32(-np.inf)), axis=1)

@@ -1,11 +1,13 @@
-"""The array types of the trees, and their compiled loops. Only a process that uses trees loads numba."""
+"""The array types of the trees, and their compiled loops over rows. Only banks run those."""
 
-import importlib
-from types import ModuleType
+from collections.abc import Callable
 from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+
+from fallowmere.models.kernels.loader import load_kernel
+from fallowmere.models.kernels.target import detect_target
 
 Bins: TypeAlias = NDArray[np.uint8]
 Floats: TypeAlias = NDArray[np.float32]
@@ -15,6 +17,6 @@ Flags: TypeAlias = NDArray[np.bool_]
 LEAF_COLUMN = -1
 
 
-def load_kernels() -> ModuleType:
-    """Return the module `compiled_kernels`."""
-    return importlib.import_module("fallowmere.trees.compiled_kernels")
+def load_tree_kernel(name: str) -> Callable[..., None]:
+    """Return the machine code of `emit_NAME` in `fallowmere.models.kernels.tree_code`."""
+    return load_kernel("tree_code", name, detect_target(is_exact=True))

@@ -7,18 +7,18 @@ For summed gradients G and Hessians H, a leaf's value is `-rate * G / (H + penal
 the rise of `G^2 / (H + penalty)` (Chen and Guestrin, 2016).
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from fallowmere.trees.binning import BIN_COUNT, Binning
-from fallowmere.trees.kernels import Floats, Integers, load_kernels
+from fallowmere.trees.kernels import Floats, Integers
 from fallowmere.trees.plan import Plan, Query
+from fallowmere.trees.splits import MIN_HESSIAN, Splits, find_splits
 from fallowmere.trees.tree import Tree
 
-_MIN_HESSIAN = 0.5
 _MAX_NEWTON_STEP = 2.0
 # The factor on the priority of a leaf whose histograms showed no split.
 _FAILURE_DECAY = 0.3
@@ -104,7 +104,7 @@ def plan_round(state: ForestState, options: TreeOptions) -> Plan:
         leaves, columns, cell_count = growing.tree.leaves, np.zeros(1, np.int32), 1
         if not _is_ready_for_values(growing, state.round, options):
             leaves = leaves[np.argsort(-growing.priorities[leaves], kind="stable")[: options.leaf_count]]
-            leaves = leaves[growing.priorities[leaves] >= 2 * _MIN_HESSIAN]
+            leaves = leaves[growing.priorities[leaves] >= 2 * MIN_HESSIAN]
             order = np.argsort(rng.standard_exponential(len(state.merits)) / state.merits)
             columns, cell_count = np.sort(order[: options.column_count]).astype(np.int32), options.cell_count
         scales, shifts = growing.magnitudes[leaves] + options.penalty, rng.random(len(columns), np.float32)
@@ -116,21 +116,41 @@ def merge_sum(state: ForestState, plan: Plan, total: Floats, options: TreeOption
     """Return the next state, given `total`, an estimate of the sum of all banks' answers to `plan`."""
     trees, growing_trees, merits = list(state.trees), [], state.merits.copy()
     root_magnitude = state.root_magnitude
-    for growing, query, sums in zip(state.growing, plan.queries, plan.split_upload(total), strict=True):
+    parts = zip(
+        state.growing, plan.queries, plan.split_upload(total), _find_splits(plan, total, options), strict=True
+    )
+    for growing, query, sums, splits in parts:
         if _is_ready_for_values(growing, state.round, options):
             trees.append(_fit_values(query, sums[:, 0], options))
             continue
-        is_categorical = state.binning.is_categorical[query.columns]
-        penalties = options.penalty, options.category_penalty, _MIN_HESSIAN
-        gains = load_kernels().compute_gains(sums, query.starts, is_categorical, *penalties)
-        growing_trees.append(_split_leaves(growing, query, sums, gains, state.binning, options))
-        _update_merits(merits, query, gains)
+        growing_trees.append(_split_leaves(growing, query, sums, splits, options))
+        _update_merits(merits, query, splits.gains)
         if growing.age == 0:
             root_magnitude = float(np.abs(sums[0, : query.starts[1]].sum(axis=0)).sum())
     state = ForestState(
         state.binning, merits, root_magnitude, tuple(trees), tuple(growing_trees), state.round + 1
     )
     return _start_trees(state, options)
+
+
+def _find_splits(plan: Plan, total: Floats, options: TreeOptions) -> Iterator[Splits]:
+    """Search all queries at once. Yield each one's `Splits` by [leaf, column] and by [leaf, cell]."""
+    sizes = [np.tile(np.diff(query.starts), len(query.leaves)) for query in plan.queries]
+    kinds = [
+        np.tile(query.binning.is_categorical[query.columns], len(query.leaves)) for query in plan.queries
+    ]
+    gains, is_right = find_splits(
+        total.reshape(-1, 2),
+        np.concatenate(sizes),
+        np.concatenate(kinds),
+        options.penalty,
+        options.category_penalty,
+    )
+    for query in plan.queries:
+        (leaf_count, cell_count, _), column_count = query.shape, len(query.columns)
+        own_gains, gains = gains[: leaf_count * column_count], gains[leaf_count * column_count :]
+        own_sides, is_right = is_right[: leaf_count * cell_count], is_right[leaf_count * cell_count :]
+        yield Splits(own_gains.reshape(leaf_count, column_count), own_sides.reshape(leaf_count, cell_count))
 
 
 def _is_ready_for_values(growing: GrowingTree, round_index: int, options: TreeOptions) -> bool:
@@ -154,18 +174,15 @@ def _fit_values(query: Query, sums: Floats, options: TreeOptions) -> Tree:
 
 
 def _split_leaves(
-    growing: GrowingTree, query: Query, sums: Floats, gains: Floats, binning: Binning, options: TreeOptions
+    growing: GrowingTree, query: Query, sums: Floats, splits: Splits, options: TreeOptions
 ) -> GrowingTree:
-    is_split = gains.max(axis=1, initial=0) > options.min_gain
-    indices: Integers = gains[is_split].argmax(axis=1)
+    is_split = splits.gains.max(axis=1, initial=0) > options.min_gain
+    indices: Integers = splits.gains[is_split].argmax(axis=1)
     is_right = np.zeros((len(indices), BIN_COUNT), np.bool_)
     gradients, hessians = np.zeros((2, len(indices), 2), np.float32)
-    for position, (index, leaf_sums) in enumerate(zip(indices, sums[is_split], strict=True)):
+    for position, (index, slot) in enumerate(zip(indices, np.flatnonzero(is_split), strict=True)):
         start, end = query.starts[index : index + 2]
-        histogram, is_categorical = leaf_sums[start:end], binning.is_categorical[query.columns[index]]
-        _, right_cells = load_kernels().split_column(
-            histogram, is_categorical, options.penalty, options.category_penalty, _MIN_HESSIAN
-        )
+        histogram, right_cells = sums[slot, start:end], splits.is_right[slot, start:end]
         is_right[position] = right_cells[query.cells[index] - start]
         gradients[position], hessians[position] = (np.bincount(right_cells, item, 2) for item in histogram.T)
     magnitudes = np.concatenate([growing.magnitudes, (np.abs(gradients) + hessians).ravel()])

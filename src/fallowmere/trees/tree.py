@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fallowmere.trees.binning import BIN_COUNT
-from fallowmere.trees.kernels import LEAF_COLUMN, Bins, Flags, Floats, Integers, load_kernels
+from fallowmere.trees.kernels import LEAF_COLUMN, Bins, Flags, Floats, Integers, load_tree_kernel
 
 
 @dataclass(frozen=True, eq=False)
@@ -37,8 +37,15 @@ class Tree:
 
     def find_leaves(self, bins: Bins) -> Integers:
         """Return the leaf of each row of `bins`."""
-        leaves: Integers = load_kernels().find_leaves(
-            bins, self.columns, self.children, self.is_right, self.depth
+        leaves = np.zeros(len(bins), np.int32)
+        load_tree_kernel("leaves")(
+            *bins.shape,
+            np.ascontiguousarray(bins, np.uint8),
+            self.depth,
+            np.maximum(self.columns, 0, dtype=np.int32),
+            np.ascontiguousarray(self.children, np.int32),
+            np.ascontiguousarray(self.is_right, np.bool_),
+            leaves,
         )
         return leaves
 

@@ -4,10 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fallowmere.models.kernels.loader import load_kernel
-from fallowmere.models.kernels.target import detect_target
 from fallowmere.trees.entity_bins import BinTable
-from fallowmere.trees.kernels import Bins
+from fallowmere.trees.kernels import Bins, load_tree_kernel
 from fallowmere.trees.statistics import Keys
 
 # A key begins with a hash. Its leading bits select a bucket of a few keys, which spares most cache misses.
@@ -39,7 +37,7 @@ class EntityLookup:
         if len(pairs) < self._column_count:
             raise ValueError(f"the tables read {self._column_count} columns, but pairs has {len(pairs)}")
         result = np.empty((pairs.shape[1], len(self._tables)), np.uint8)
-        load_kernel("tree_code", "entity_bins", detect_target(is_exact=True))(
+        load_tree_kernel("entity_bins")(
             len(result),
             np.ascontiguousarray(pairs, np.uint64),
             len(self._tables),

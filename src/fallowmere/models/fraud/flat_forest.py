@@ -4,10 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fallowmere.models.kernels.loader import load_kernel
-from fallowmere.models.kernels.target import detect_target
 from fallowmere.trees.binning import BIN_COUNT
-from fallowmere.trees.kernels import Bins, Floats
+from fallowmere.trees.kernels import Bins, Floats, load_tree_kernel
 from fallowmere.trees.tree import Tree
 
 # This many pairs of a row and a tree descend together, so that the processor overlaps their dependent loads.
@@ -36,7 +34,7 @@ class FlatForest:
         if bins.shape[1] < self._column_count:
             raise ValueError(f"the trees read {self._column_count} columns, but bins has {bins.shape[1]}")
         logits = np.zeros(len(bins), np.float32)
-        load_kernel("tree_code", "leaf_sums", detect_target(is_exact=True))(
+        load_tree_kernel("leaf_sums")(
             *bins.shape,
             np.ascontiguousarray(bins, np.uint8),
             len(self._depths),

@@ -1,4 +1,4 @@
-"""Emits the kernels that score rows with the shared trees. Their callers describe the arrays."""
+"""Emits the kernels that grow the shared trees and score with them. Their callers describe the arrays."""
 
 from fallowmere.models.kernels.compiler import Array, Emitter, Value
 from fallowmere.trees.binning import BIN_COUNT
@@ -6,6 +6,59 @@ from fallowmere.trees.binning import BIN_COUNT
 _NODE_BYTES = 8 + BIN_COUNT // 8
 # Adding it to both sides turns a signed comparison into an unsigned one.
 _SIGN_BIT = -(2**63)
+# Rows descend a tree in groups, so that the processor overlaps their dependent loads.
+_GROUP_ROW_COUNT = 64
+
+
+def emit_leaves(
+    code: Emitter,
+    row_count: Value,
+    column_count: Value,
+    bins: Array,
+    depth: Value,
+    columns: Array,
+    children: Array,
+    is_right: Array,
+    nodes: Array,
+) -> None:
+    """Move each row's entry of `nodes` down `depth` levels. The other arrays are those of a `Tree`."""
+    with code.loop(row_count, _GROUP_ROW_COUNT) as start:
+        group_row_count, group_nodes = (row_count - start).limit(">", _GROUP_ROW_COUNT), nodes + start * 4
+        with code.loop(depth):
+            row_bins = [bins + start * column_count]
+            with code.loop(group_row_count, carried=row_bins) as row:
+                node = code.load_integer(group_nodes, row)
+                value = code.load_integer(row_bins[0], code.load_integer(columns, node), 8)
+                side = code.load_integer(is_right, node * BIN_COUNT + value, 8)
+                code.store_integer(code.load_integer(children, node) + side, group_nodes, row)
+                row_bins[0] += column_count
+
+
+def emit_histograms(
+    code: Emitter,
+    row_count: Value,
+    rows: Array,
+    slots: Array,
+    column_count: Value,
+    bins: Array,
+    derivatives: Array,
+    query_column_count: Value,
+    query_columns: Array,
+    cells: Array,
+    cell_count: Value,
+    histograms: Array,
+) -> None:
+    """Add the two `derivatives` of each of `rows` to `histograms[slot, cell]`, for all `query_columns`."""
+    with code.loop(row_count) as position:
+        row = code.load_index(rows, position)
+        row_bins, row_derivatives = bins + row * column_count, derivatives + row * 8
+        sums, column_cells = histograms + code.load_integer(slots, row) * cell_count * 8, [cells]
+        with code.loop(query_column_count, carried=column_cells) as index:
+            value = code.load_integer(row_bins, code.load_integer(query_columns, index), 8)
+            cell_sums = sums + code.load_integer(column_cells[0], value) * 8
+            for part in range(2):
+                code.add_element(row_derivatives, part, cell_sums, part)
+            column_cells[0] += 4 * BIN_COUNT
 
 
 def emit_leaf_sums(
