@@ -1,6 +1,7 @@
 """A run with shared trees: their weight, the banks' heads, and every use of the delivered mixture."""
 
 import dataclasses
+from unittest import mock
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -21,7 +22,7 @@ from fallowmere.serving.export import export_model, load_export
 from fallowmere.stages.candidates import DELIVERED_TREE_WEIGHT
 from fallowmere.stages.mixture import choose_tree_weight, needs_new_forest
 from fallowmere.stages.paired_losses import PairedLosses
-from fallowmere.stages.states import FIRST_TREE_WEIGHTS
+from fallowmere.stages.states import FIRST_TREE_WEIGHTS, TreeState
 from fallowmere.training.blobs import read_model_blob
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
@@ -124,6 +125,25 @@ def test_warm_start_on_the_same_rows_keeps_the_trees_and_equals_its_baseline(dir
             warm.get_model().parameters[name], simulator.get_model().parameters[name]
         )
     assert abs(warm.result.metrics["baseline_gain"]) < 0.01
+
+
+def test_bank_that_prepared_on_an_earlier_view_labels_no_rows_in_its_round(directory):
+    settings = TrainingSettings(options={"max_rounds": 14})
+    simulator = Simulator(
+        settings, directory, directory.with_suffix(".cache"), is_masked=True, has_trees=True
+    )
+    while not isinstance(simulator.state.stage, TreeState):
+        simulator.run_round(simulator.bank_ids)
+    early_bank, late_bank, member = simulator.bank_ids
+    simulator.clients[early_bank].prepare_rounds(simulator.get_view(), None)
+    for _ in range(14):
+        simulator.run_round([member])
+    simulator.clients[late_bank].prepare_rounds(simulator.get_view(), None)
+    simulator.run_round([member])
+    with mock.patch("fallowmere.stages.tree_bank.create_tree_inputs", side_effect=AssertionError):
+        assert simulator.train_bank(early_bank, simulator.get_view())[0] is not None
+        with mock.patch("fallowmere.stages.tree_bank.bin_tree_inputs", side_effect=AssertionError):
+            assert not simulator.run_round(simulator.bank_ids)["skipped"]
 
 
 def test_frozen_run_replaces_trees_that_it_cannot_read():

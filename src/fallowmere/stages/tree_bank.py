@@ -33,6 +33,7 @@ from fallowmere.stages.tree_arrays import (
 from fallowmere.trees.bank import BankState, advance_bank, compute_upload, initialize_bank
 from fallowmere.trees.binning import count_bins, count_categories
 from fallowmere.trees.gain_test import compute_gain_terms
+from fallowmere.trees.kernels import load_tree_kernel
 from fallowmere.trees.statistics import compute_gain_shares, measure_entity_gains
 from fallowmere.trees.tree import compute_logits
 
@@ -101,6 +102,18 @@ class TreeBank:
             logits = compute_logits(trees, binned.held_out)
             upload[GAIN_TERMS] = compute_gain_terms(binned.residuals, logits, weight)
         return upload, task.private
+
+    def prepare_upload(self, bank: Bank, task: BankTask) -> None:
+        """Fill `cache` as far as the view of `task` allows, so that a later round has little left to do."""
+        for name in ("leaves", "histograms"):
+            load_tree_kernel(name)
+        if self.stage.step == "categories":
+            self._get_inputs(bank, task)
+            return
+        rows, state = self._get_binned_inputs(bank, task).training, self.cache.state
+        trees = tree_arrays.read_trees(task.arrays)
+        if state is None or state.tree_count < len(trees):
+            self.cache.state = advance_bank(state or initialize_bank(rows), rows, trees)
 
     def _get_inputs(self, bank: Bank, task: BankTask) -> TreeInputs:
         if self.cache.inputs is None:

@@ -156,7 +156,10 @@ class ClientTrainer:
         return self._run_task(view, private_state, rng, work_share, has_lost_state, encode_segments)
 
     def prepare_rounds(self, view: View, private_state: bytes | None) -> None:
-        """Compile and compute now what the rounds from `view` on would wait for. It changes no upload."""
+        """Compile and compute now what the rounds from `view` on would wait for.
+
+        It changes no upload, except that a new secret draws the rows with which the trees' labels are fitted.
+        """
         load_model_kernels(self._settings, is_scoring=False)
         is_default = isinstance(self._learner.algorithm, Fallowmere) and isinstance(
             self._learner.model, FraudModel
@@ -166,6 +169,17 @@ class ClientTrainer:
             with self._learner.limit_threads(), np.errstate(all="ignore"):
                 prepare_objectives(bank.open_data(Scaling.from_arrays(view.scaling)))
                 get_unreported_sketch(bank, self.read_private_arrays(private_state))
+        if isinstance(view.stage, TreeState):
+            self._prepare_trees(view)
+
+    def _prepare_trees(self, view: View) -> None:
+        self._job.check_digest("view", view.header.job)
+        stage, rng = self._create_stage(view), np.random.default_rng(int.from_bytes(generate_seed()))
+        assert isinstance(stage, TreeBank)
+        task = BankTask(view.header.layout, view.arrays, view.scaling, {}, rng)
+        # The round then prepares the rows itself, and reports the error if that fails too.
+        with self._learner.limit_threads(), np.errstate(all="ignore"), suppress(*NUMERICAL_ERRORS):
+            stage.prepare_upload(self._create_bank(view), task)
 
     def prepare_batches(self, view: View, private_state: bytes | None, secret: bytes | None = None) -> None:
         """Choose rows by their scores under the committed `view`, for one later `train_masked`.
