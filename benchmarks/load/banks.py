@@ -15,6 +15,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from msgspec.structs import replace
+from threadpoolctl import threadpool_limits
 
 from fallowmere.client.bank_run import get_provisioned_run
 from fallowmere.client.channel import CHANNEL_ERRORS, get_signed_blob
@@ -230,5 +231,6 @@ def host_banks(run_path: Path, names, data_directory, output_directory, barrier,
     open_event_log(output_directory)
     logging.getLogger("fallowmere.client").setLevel(logging.ERROR)
     asyncio.sslproto.SSLProtocol.max_size = READ_BUFFER_BYTES
-    with patch.object(Router, "maintain_channel", connect_after_start):
+    # As in a client process. The threads of BLAS would otherwise spin after each product of the masking.
+    with patch.object(Router, "maintain_channel", connect_after_start), threadpool_limits(1, "blas"):
         asyncio.run(follow_runs())

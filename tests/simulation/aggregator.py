@@ -24,7 +24,7 @@ from fallowmere.protocol.bank_messages import (
 )
 from fallowmere.protocol.bank_session import BankSession
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.protocol.session_actions import SendAssignment
+from fallowmere.protocol.session_actions import SendAssignment, SendEncryptedView
 from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.protocol.tree import check_partial_sum, compute_contributions_digest, list_contributions
 from fallowmere.runs.catalog import decode_catalog
@@ -243,9 +243,8 @@ class Aggregator(AggregatorState):
                 masking = self.core.collectors[action.run].directive.masking
                 self._world.retry_maskings[socket.peer.process.name, action.grant] = masking
                 self._world.faults.inject_after_assignment(self._name)
-            socket.send_message(
-                action, self._world.scenario.view_bytes if getattr(action, "blobs", ()) else 0
-            )
+            has_view = isinstance(action, SendEncryptedView) or getattr(action, "blobs", ())
+            socket.send_message(action, self._world.scenario.view_bytes if has_view else 0)
 
     async def _answer_offer(self, bank, offer, socket):
         self.core.meter_bytes(bank, CONTROL_REQUEST_BYTES + len(offer.envelope), get_process_time())

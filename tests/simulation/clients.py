@@ -27,6 +27,7 @@ from fallowmere.protocol.bank_messages import (
     RefuseRun,
     RunUnavailable,
 )
+from fallowmere.protocol.view_encryption import decrypt_view
 from fallowmere.protocol.window import SlidingWindow
 from fallowmere.runs.catalog import decode_catalog
 from tests.simulation.aggregator import CONTROL_REQUEST_BYTES
@@ -56,6 +57,7 @@ class _Channel:
     def __init__(self, socket):
         self.socket = socket
         self.answered_runs = set()
+        self.encrypted_views = {}
         self._notices = deque()
 
     async def receive_notice(self):
@@ -163,7 +165,10 @@ class HonestClient(_Client):
                 case notices.SendPrefetch():
                     self._accept_round(notice)
                     channel.socket.send_message(PrefetchAck(notice.run))
+                case notices.SendEncryptedView():
+                    channel.encrypted_views[notice.run] = notice.ciphertext
                 case notices.SendAssignment():
+                    self._check_view_key(channel, notice)
                     await self._contribute(channel, notice)
                     if self._rng.random() < self._scenario.roaming_rate:
                         return
@@ -191,6 +196,12 @@ class HonestClient(_Client):
                 channel.socket.send_message(
                     participant.create_enrollment(run, self._progresses[run], -1, is_caught_up)
                 )
+
+    def _check_view_key(self, channel, assignment):
+        if assignment.view_key:
+            view = decrypt_view(channel.encrypted_views.pop(assignment.run), assignment.view_key)
+            assert compute_digest(view) == self._get_record(assignment).view
+            self._world.history.coverage["decrypted_view"] += 1
 
     def _end_run(self, run):
         self._ended_runs.add(run)

@@ -45,8 +45,9 @@ class _Trainer:
     All runs have the same initial state, so only its run tells a payload for round 1 from another's.
     """
 
-    def __init__(self, plan, layout):
+    def __init__(self, plan, layout, view_bytes):
         self._plan = plan
+        self._view_bytes = view_bytes
         self._layout = layout
 
     def check_job(self, job):
@@ -71,7 +72,8 @@ class _Trainer:
 
     def _create_result(self, state, total):
         content = merge_state(state.round + 1, compute_digest(state.content), total)
-        return RoundResult(content, True, b"view", (), {}, self._layout, {"skipped": float(total % 7 == 0)})
+        view = content.ljust(self._view_bytes) if self._view_bytes else b"view"
+        return RoundResult(content, True, view, (), {}, self._layout, {"skipped": float(total % 7 == 0)})
 
     def export_model(self, state, result):
         return b"model"
@@ -101,6 +103,7 @@ class _RunFactory(RunFactory):
         self._replica = replica
         self._node = SimpleNamespace(run=SimpleNamespace(retention=RetentionSettings()))
         self._plans = world.scenario.runs
+        self._view_bytes = world.scenario.view_bytes
         self._has_changing_cohort = "change_cohort" in world.scenario.fault_kinds
 
     def get_policy(self, spec):
@@ -108,9 +111,8 @@ class _RunFactory(RunFactory):
 
     async def _get_trainer(self, spec):
         plan, cohort_size = self._plans[spec.id], self.get_policy(spec).cohort_size
-        return _Trainer(
-            plan, plan_capacity(plan.layout, cohort_size) if self._has_changing_cohort else plan.layout
-        )
+        layout = plan_capacity(plan.layout, cohort_size) if self._has_changing_cohort else plan.layout
+        return _Trainer(plan, layout, self._view_bytes)
 
 
 class _UnsignedIndex:

@@ -1,7 +1,7 @@
 """A simulated consortium of real size on the reference network, for the timing of rounds.
 
 Links have the reference round trips and rates, and ten banks share two cores. The servers' own CPU time is
-not modelled, apart from a fixed time for the merge.
+not modelled, apart from fixed times for the merge and the commit. Sizes and times are those of the main job.
 """
 
 import asyncio
@@ -27,8 +27,9 @@ PARENTS = {"leaf-0": "root", "root": None, "leaf-2": "root"}
 REGIONS = {"leaf-0": 0, "root": 1, "leaf-2": 2} | {f"coordinator-{index}": index for index in range(3)}
 # The round trip and the bytes a second of each bank of a machine.
 BANK_LINKS = 3 * [(0.015, 62.5e6)] + 4 * [(0.04, 25e6)] + 3 * [(0.08, 12.5e6)]
-UPLOAD_LAYOUT = UploadLayout((Segment("update", 15_000, 32, 1.0),), rotation_seed=0)
-MERGE_SECONDS = 0.03
+UPLOAD_LAYOUT = UploadLayout((Segment("update", 103_000, 32, 1.0),), rotation_seed=0)
+# The merge's time includes the seal and the release. The commit's is that of the state's transfer.
+PHASE_SECONDS = {RoundPhase.MERGE: 0.19, RoundPhase.STORE: 0.09}
 SLOWDOWN = 10
 TIME_SLICE_SECONDS = 0.05
 FIRST_TIMED_ROUND = 10
@@ -73,14 +74,14 @@ class ReferenceWorld(World):
             roaming_rate=0.0,
             layout=UPLOAD_LAYOUT,
             sum_bytes=500_000,
-            view_bytes=100_000,
+            view_bytes=300_000,
             dropout_rate=workload.dropout_rate,
             dropout_seconds=(0.5, 2.0),
             submitted_runs=(RunPlan(policy, UPLOAD_LAYOUT),) * (workload.run_count - 1),
         )
         super().__init__(scenario, rng)
         self.slow_banks = set(rng.sample(banks, round(workload.slow_share * len(banks))))
-        self.faults.inject_at_failpoint = self._delay_merge
+        self.faults.inject_at_failpoint = self._delay_phase
         self._workload = workload
         self._indexes = {bank: index for index, bank in enumerate(banks)}
         self._machine_loads = Counter()
@@ -90,7 +91,7 @@ class ReferenceWorld(World):
         started_at, work_share = get_loop_time(), self._work_shares[bank].get_work_share(max_seconds)
         machine, remaining_seconds = (
             self._indexes[bank] // len(BANK_LINKS),
-            work_share * self.rng.uniform(0.1, 0.2),
+            work_share * self.rng.uniform(0.2, 0.35),
         )
         slowdown = SLOWDOWN if bank in self.slow_banks else 1
         self._machine_loads[machine] += 1 / slowdown
@@ -153,7 +154,7 @@ class ReferenceWorld(World):
                 directions = {"cut": (1, -1), "inbound": (-1,), "outbound": (1,)}[fault]
                 self.faults.block_links([aggregator], names, directions, FAULT_SECONDS)
 
-    async def _delay_merge(self, coordinator, phase, round_number):
-        if phase is RoundPhase.MERGE:
-            await asyncio.sleep(MERGE_SECONDS)
+    async def _delay_phase(self, coordinator, phase, round_number):
+        if phase in PHASE_SECONDS:
+            await asyncio.sleep(PHASE_SECONDS[phase])
         return False

@@ -1,14 +1,17 @@
 """A seeded subset of `python -m benchmarks.protocol_simulation`, which also replays a single seed."""
 
+import random
 from collections import Counter
+from dataclasses import replace
 from functools import cache
 
 import pytest
 
+from fallowmere.coordinator.early_view import MIN_EARLY_VIEW_BYTES
 from fallowmere.failpoints import RoundPhase
 from tests.simulation.reboots import run_with_reboot
 from tests.simulation.scenario import FAULT_KINDS
-from tests.simulation.world import run_schedule
+from tests.simulation.world import PROFILES, World, run_schedule
 from tests.support.mutation import Mutation
 
 MIXED_SCHEDULE_COUNT = 200
@@ -98,6 +101,18 @@ def test_new_leader_completes_a_stored_seal_without_a_second_upload():
 
 def test_leader_failover_makes_no_bank_upload_twice():
     assert run_schedules("failover", 40)["fault:crash_leader"] > 100
+
+
+@pytest.mark.parametrize("profile", ["concurrent", "masked_failover"])
+def test_banks_decrypt_only_committed_views(profile):
+    coverage, (draw_scenario, extra_checks) = Counter(), PROFILES[profile]
+    for seed in range(10):
+        rng = random.Random(seed)
+        world = World(replace(draw_scenario(rng), view_bytes=MIN_EARLY_VIEW_BYTES), rng)
+        result = world.run_checks(seed, extra_checks)
+        assert result.violations == {}, f"seed {seed}"
+        coverage += result.history.coverage
+    assert coverage["decrypted_view"] and coverage["lost_leadership"]
 
 
 def test_losing_one_aggregator_aborts_no_round():

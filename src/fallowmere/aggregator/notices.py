@@ -95,6 +95,8 @@ class NoticeSender:
                         self._start_background_task(group, self._answer_outcome_request(task))
                     case actions.SendPrefetch() | actions.SendAssignment():
                         await self._send_view(task)
+                    case actions.SendEncryptedView():
+                        await self._send_encrypted_view(task)
                     case actions.SendCatchUp():
                         await self._send_catch_up(task)
                     case actions.SendOutcome(run, round_number):
@@ -132,8 +134,17 @@ class NoticeSender:
             return await self._send_notice(messages.Outcome(action.run, proof))
         if isinstance(action, actions.SendPrefetch):
             return await self._send_notice(messages.Prefetch(action.run, proof), *blobs)
-        assignment = messages.Assignment(action.run, proof, action.grant, action.attempt, action.max_seconds)
+        assignment = messages.Assignment(
+            action.run, proof, action.grant, action.attempt, action.max_seconds, action.view_key
+        )
         return await self._send_notice(assignment, *blobs)
+
+    async def _send_encrypted_view(self, action: actions.SendEncryptedView) -> None:
+        wait_for_turn, offset = start_transfer(self._request, len(action.ciphertext)), 0
+        for chunk in split_chunks(action.ciphertext):
+            await wait_for_turn()
+            await self._send_frame(messages.EncryptedChunk(action.run, offset, chunk.content))
+            offset += len(chunk.content)
 
     async def _send_final_model(self, action: actions.SendModel) -> None:
         proof = await self._proofs.get_proof(action.run, action.round)

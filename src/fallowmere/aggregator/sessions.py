@@ -148,7 +148,7 @@ def _summarize_rounds(core: AggregatorCore) -> object:
         (
             collector.head and collector.head.round,
             (collector.directive.attempt, collector.directive.upcoming_banks, collector.is_sealed),
-            (collector.is_prefetch_due(1), collector.is_prefetch_due(2)),
+            (collector.is_prefetch_due(1), collector.is_prefetch_due(2), collector.encrypted_view),
         )
         for collector in core.collectors.values()
     ]

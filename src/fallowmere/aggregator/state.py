@@ -211,7 +211,8 @@ class AggregatorState:
         self._close_round(run)
         if is_new_head:
             log_event("head_received", run=run, round=head.round)
-            self.upstream.publish(run, head, directive.blobs)
+            view = self.core.collectors[run].decrypted_view
+            self.upstream.publish(run, head, directive.blobs | ({head.view: view.content} if view else {}))
         is_pushed = is_sum_pushed(head.layout, directive.policy.cohort_size)
         parent = replace(head, masking=directive.masking or head.masking)
         accumulator = self._create_accumulator(run, parent, directive)

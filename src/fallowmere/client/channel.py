@@ -16,6 +16,7 @@ from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.protocol import bank_messages as messages
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.protocol.routing import SilenceEstimator
+from fallowmere.protocol.view_encryption import decrypt_view
 from fallowmere.transport.client import CONNECTION_ERRORS, MAX_BLOB_BYTES
 from fallowmere.transport.diagnosis import UplinkTimeoutError
 from fallowmere.transport.frames import UPLINK_COUNTS, decode_frame, send_frame, split_chunks
@@ -71,6 +72,7 @@ class Channel:
         self._partial_frame_bytes = 0
         self._partial_blob = bytearray()
         self._blobs: Blobs = {}
+        self._encrypted_views: dict[str, bytearray] = {}
         self._notices: deque[tuple[messages.Notice, Blobs]] = deque()
         self._answers: deque[messages.Continue | messages.Receipt | messages.Refused] = deque()
         self._is_awaiting_notice = False
@@ -250,6 +252,8 @@ class Channel:
     def _handle_message(self, message: messages.Response) -> None:
         if isinstance(message, messages.Chunk):
             return self._add_chunk(message)
+        if isinstance(message, messages.EncryptedChunk):
+            return self._add_encrypted_chunk(message)
         self._silences.observe_message()
         if isinstance(message, messages.Receipt | messages.Refused):
             self.unanswered_bytes = 0
@@ -269,6 +273,9 @@ class Channel:
                 if isinstance(message, messages.Assignment):
                     # A run that was paused and resumed assigns the cancelled round again.
                     self._cancellation = None
+                    self._decrypt_view(message)
+                elif isinstance(message, messages.Finished | messages.RunUnavailable):
+                    self._encrypted_views.pop(message.run, None)
                 self._notices.append((message, self._blobs))
                 self._blobs = {}
         return self._changes.notify()
@@ -279,8 +286,25 @@ class Channel:
             raise ProtocolViolationError(f"a blob has more than {MAX_BLOB_BYTES} bytes")
         if chunk.is_last:
             blob, self._partial_blob = self._partial_blob, bytearray()
-            self._blobs[digest := compute_digest(blob)] = blob
-            log_event("blob_received", aggregator=self.aggregator, digest=digest, size=len(blob))
+            self._add_blob(blob)
+
+    def _add_encrypted_chunk(self, chunk: messages.EncryptedChunk) -> None:
+        ciphertext = self._encrypted_views.setdefault(chunk.run, bytearray())
+        ciphertext[chunk.offset :] = chunk.content
+        if sum(map(len, self._encrypted_views.values())) > MAX_BLOB_BYTES:
+            raise ProtocolViolationError(f"the encrypted views have more than {MAX_BLOB_BYTES} bytes")
+
+    def _decrypt_view(self, assignment: messages.Assignment) -> None:
+        if not assignment.view_key:
+            return
+        view = decrypt_view(self._encrypted_views.pop(assignment.run, b""), assignment.view_key)
+        if view is None:
+            raise ProtocolViolationError(f"view_key decrypts no view that was sent for run {assignment.run}")
+        self._add_blob(view)
+
+    def _add_blob(self, blob: Buffer) -> None:
+        self._blobs[digest := compute_digest(blob)] = blob
+        log_event("blob_received", aggregator=self.aggregator, digest=digest, size=len(blob))
 
     async def _raise_error(self) -> NoReturn:
         while self.error is None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.coordinator.committer import Committer, MergedRound
+from fallowmere.coordinator.early_view import MIN_EARLY_VIEW_BYTES, EarlyView
 from fallowmere.coordinator.keys import encode_ledger_write
 from fallowmere.coordinator.masking.masked_round import MaskedRound
 from fallowmere.coordinator.upload_checks import UploadChecks
@@ -86,6 +87,7 @@ class RoundDriver:
         max_bytes = MAX_ATTACHED_BLOB_BYTES // max(aggregator_count, 1)
         self._head_blobs = _select_small_blobs(committer.loaded_blobs, max_bytes)
         self._supplied_aggregators: set[str] = set()
+        self._early_view: EarlyView | None = None
         self._checks: UploadChecks | None = None
 
     @property
@@ -164,6 +166,8 @@ class RoundDriver:
         if is_due and aggregator not in self._supplied_aggregators:
             self._supplied_aggregators.add(aggregator)
             directive = replace(directive, blobs=self._head_blobs)
+        if self._early_view is not None:
+            directive = self._early_view.complete_directive(aggregator, directive, head)
         if self._checks is not None:
             masked_round = self._checks.masked_round
             directive = replace(directive, challenge=masked_round.challenge)
@@ -331,11 +335,18 @@ class RoundDriver:
     async def _commit_round(self, committer: Committer, merged: MergedRound) -> None:
         self.machine.request_commit(merged.record)
         write = await self._wait_for_write()
+        max_bytes, view = (
+            MAX_ATTACHED_BLOB_BYTES // max(len(self._links), 1),
+            merged.blobs[merged.record.view],
+        )
+        is_early = write.entry.grants and MIN_EARLY_VIEW_BYTES <= len(view) <= max_bytes
+        self._early_view = EarlyView(merged.record, view, write.entry.grants) if is_early else None
+        if is_early:
+            self._send_directives()
         record = await committer.commit_merged(merged, *encode_ledger_write(write.entry, write.obsolete))
         await evaluate_failpoint(RoundPhase.PUBLISH, record.round)
         await self.announce_grants(write.entry)
         self.machine.confirm_commit(record, get_loop_time())
-        max_bytes = MAX_ATTACHED_BLOB_BYTES // max(len(self._links), 1)
         self._head_blobs = _select_small_blobs(merged.client_blobs, max_bytes)
         self._supplied_aggregators.clear()
         self._begin_collection()

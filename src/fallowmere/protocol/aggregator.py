@@ -212,7 +212,11 @@ class AggregatorCore:
 
     def list_selected_banks(self) -> set[str]:
         """Return the banks that have a grant here, or are expected to get one within a few rounds."""
-        return set(self._grants).union(*(item.directive.upcoming_banks for item in self.collectors.values()))
+        collectors = self.collectors.values()
+        return set(self._grants).union(
+            *(item.directive.upcoming_banks for item in collectors),
+            *(item.encrypted_view.banks for item in collectors if item.encrypted_view),
+        )
 
     def get_grant(self, bank: str, now: float) -> Grant | None:
         """Return the grant under which `bank` may start an upload now."""

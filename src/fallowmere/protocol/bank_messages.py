@@ -253,11 +253,20 @@ class Prefetch(_Message, frozen=True):
     proof: bytes
 
 
+class EncryptedChunk(_Message, frozen=True):
+    """A piece of the encrypted view of a round that is being committed. `offset` 0 begins another view."""
+
+    run: str
+    offset: Count
+    content: memoryview
+
+
 class Assignment(_Message, frozen=True):
     """The bank may contribute to the round after that of `proof`. The preceding blobs update its view.
 
     The bank gets no other assignment, of any run, before it has answered. No round waits for one that takes
-    longer than `max_seconds`, which is 0 while it is unknown.
+    longer than `max_seconds`, which is 0 while it is unknown. A `view_key` decrypts the latest
+    `EncryptedChunk`s of `run`, which then count as one of the preceding blobs.
     """
 
     run: str
@@ -265,6 +274,7 @@ class Assignment(_Message, frozen=True):
     grant: Count
     attempt: Count
     max_seconds: float = 0.0
+    view_key: bytes = b""
 
 
 class Cancellation(_Message, frozen=True):
@@ -308,4 +318,4 @@ class RunUnavailable(_Message, frozen=True):
 
 RunNotice = CatchUp | Outcome | Prefetch | Assignment | Finished | RunUnavailable
 Notice = CatalogUpdate | Charges | BlobAnswer | OutcomeAnswer | RunNotice
-Response = Notice | Heartbeat | Chunk | Cancellation | Continue | Receipt | Refused
+Response = Notice | Heartbeat | Chunk | EncryptedChunk | Cancellation | Continue | Receipt | Refused

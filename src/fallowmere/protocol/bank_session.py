@@ -170,14 +170,23 @@ class BankSession:
         enrollment = self._enrollments.get(grant.run) if grant else None
         if grant is None or enrollment is None or not enrollment.is_confirmed:
             confirmed = (item for item in self._enrollments.values() if item.is_confirmed)
-            return [prefetch for item in confirmed if (prefetch := item.create_prefetch())]
+            views = (
+                view for item in confirmed for view in (item.create_prefetch(), item.create_encrypted_view())
+            )
+            return list(filter(None, views))
         collector = self._assigning_collector = self._core.collectors[grant.run]
         assert collector.head is not None
         self._unanswered_grant, self._assigned_at, self._is_cancelled = grant, now, False
         self._core.assign_grant(grant)
         blobs, max_seconds = enrollment.take_missing_blobs(collector.head), collector.directive.work_seconds
+        if view_key := enrollment.take_view_key():
+            blobs = tuple(digest for digest in blobs if digest != collector.head.view)
         # The aggregator dates a payload no later than its grant, and the bank must agree with it.
-        return [SendAssignment(grant.run, grant.round - 1, blobs, grant.sequence, grant.attempt, max_seconds)]
+        return [
+            SendAssignment(
+                grant.run, grant.round - 1, blobs, grant.sequence, grant.attempt, max_seconds, view_key
+            )
+        ]
 
     def _is_obsolete(self, grant: Grant) -> bool:
         collector = self._core.collectors.get(grant.run)

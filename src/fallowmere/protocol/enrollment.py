@@ -10,12 +10,14 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.round_collector import RoundCollector
 from fallowmere.protocol.session_actions import (
     SendCatchUp,
+    SendEncryptedView,
     SendModel,
     SendOutcome,
     SendPrefetch,
     SessionAction,
     list_missing_blobs,
 )
+from fallowmere.protocol.view_encryption import NONCE_BYTES
 
 RECENT_ASSIGNMENT_COUNT = 3
 
@@ -43,6 +45,8 @@ class Enrollment:
         self._is_caught_up = enroll.is_caught_up
         self._view_round, self._view = enroll.view_round, enroll.view
         self._view_collector: RoundCollector | None = None
+        # That of the latest `SendEncryptedView` whose key the bank lacks.
+        self._view_nonce = b""
         self._query_id: int | None = None
 
     @property
@@ -119,6 +123,23 @@ class Enrollment:
             return None
         self.awaits_prefetch_ack = True
         return SendPrefetch(self.run, head.round, blobs)
+
+    def create_encrypted_view(self) -> SendEncryptedView | None:
+        """Return the view of the round that is being committed once, if the commit grants the bank."""
+        collector = self._core.collectors.get(self.run)
+        view = collector.encrypted_view if collector else None
+        if view is None or self._bank not in view.banks or view.ciphertext[:NONCE_BYTES] == self._view_nonce:
+            return None
+        self._view_nonce = view.ciphertext[:NONCE_BYTES]
+        return SendEncryptedView(self.run, view.ciphertext)
+
+    def take_view_key(self) -> bytes:
+        """Return the key of the ciphertext that the bank holds, or nothing unless that is the head's view."""
+        view = self._core.collectors[self.run].decrypted_view
+        if view is None or view.nonce != self._view_nonce:
+            return b""
+        self._view_nonce = b""
+        return view.key
 
     def take_missing_blobs(self, head: CommitRecord) -> tuple[str, ...]:
         """Return the blobs that the bank lacks for the view of `head`, the run's head. They must be sent."""

@@ -180,6 +180,13 @@ class Report(Struct, frozen=True, kw_only=True):
     catalog_digest: str = ""
 
 
+class EncryptedView(Struct, frozen=True, array_like=True):
+    """The view of a round whose commit has begun, and the aggregator's `banks` that the same write grants."""
+
+    ciphertext: bytes
+    banks: frozenset[str]
+
+
 class RunDirective(Struct, frozen=True, kw_only=True):
     """What one aggregator must know of one run.
 
@@ -187,6 +194,9 @@ class RunDirective(Struct, frozen=True, kw_only=True):
         head: The latest commit record, unless the aggregator has reported that it has it. An aggregator that
             has discarded the run since reports `head_round` -1, and gets it with the next directive.
         blobs: The small client blobs of `head` by digest, in one directive on each link.
+        encrypted_view: That of the open round, in one directive while the round is being committed.
+        view_key: With `head`, the key of the `encrypted_view` that the aggregator was sent for that round.
+            `blobs` then lacks the view.
         proof: The leader's signature of the run's latest record, unless the aggregator has it from this link.
         challenge: The secret of the open round's checks, if it is masked. No bank may learn it.
         masking: If the open round is a retry, what replaces the `CommitRecord.masking` of its parent.
@@ -203,6 +213,8 @@ class RunDirective(Struct, frozen=True, kw_only=True):
     policy: Policy
     head: CommitRecord | None
     blobs: dict[str, bytes] = {}
+    encrypted_view: EncryptedView | None = None
+    view_key: bytes = b""
     proof: bytes = b""
     challenge: bytes = b""
     masking: bytes = b""

@@ -3,17 +3,28 @@
 import math
 from collections import deque
 from collections.abc import Collection
+from typing import NamedTuple
 
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import Offer
 from fallowmere.protocol.candidates import CandidateTable
 from fallowmere.protocol.deadlines import CollectionTimer
-from fallowmere.protocol.messages import Evidence, Grant, RunDirective, RunReport
+from fallowmere.protocol.messages import EncryptedView, Evidence, Grant, RunDirective, RunReport
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.view_encryption import NONCE_BYTES, decrypt_view
 from fallowmere.serial_numbers import is_revoked
 
 RECENT_VIEW_COUNT = 1024
 CATCH_UP_UPLOAD_SHARE = 0.2
+
+
+class DecryptedView(NamedTuple):
+    """The `content` of a committed view, and the `key` of its ciphertext, which began with `nonce`."""
+
+    nonce: bytes
+    key: bytes
+    content: bytes
 
 
 class RoundCollector:
@@ -23,6 +34,8 @@ class RoundCollector:
         instance: Tells this collector from an earlier one of the run, which a pause has discarded.
         directive: The latest that it has followed.
         batch: The contributions that it held when it stopped waiting for more.
+        encrypted_view: The latest that a leader has sent for the open round.
+        decrypted_view: The view of `head`, if it has arrived as an `encrypted_view`.
         recent_views: The view digests of its latest heads, which are all of one history.
         serials: The serial number of the certificate under which each contribution was uploaded.
     """
@@ -33,6 +46,8 @@ class RoundCollector:
         self.head: CommitRecord | None = None
         self.candidates = CandidateTable()
         self.batch: tuple[Contribution, ...] | None = None
+        self.encrypted_view: EncryptedView | None = None
+        self.decrypted_view: DecryptedView | None = None
         self.recent_views: deque[str] = deque(maxlen=RECENT_VIEW_COUNT)
         self.contributions: dict[str, Contribution] = {}
         self.serials: dict[str, int] = {}
@@ -51,7 +66,8 @@ class RoundCollector:
     def follow_directive(self, directive: RunDirective, revoked_serials: frozenset[int]) -> None:
         """Move to the round and attempt of `directive`, and drop stale, rejected or revoked contributions."""
         if directive.head and (self.head is None or directive.head.round > self.head.round):
-            self._open_round(directive.head)
+            self._open_round(directive.head, directive.view_key)
+        self.encrypted_view = directive.encrypted_view or self.encrypted_view
         is_unsealed = self.is_sealed and not directive.is_sealed
         # After a restore, a retry's attempt may be no later than that of the payloads under the old secret.
         has_new_secret = directive.challenge not in (b"", self._challenge)
@@ -109,8 +125,11 @@ class RoundCollector:
         """Return whether a view that is `missed_round_count` rounds old can be updated without harm.
 
         The links and the banks are idle while the leader merges. A long catch-up needs more time than that,
-        so it begins once the round's assignments have probably all arrived.
+        so it begins once the round's assignments have probably all arrived. The selection that precedes a
+        commit names further upcoming banks, whose catch-ups would compete with the `encrypted_view`.
         """
+        if self.encrypted_view is not None:
+            return False
         if self.is_sealed or not self._wait_deadlines:
             return True
         has_uploads = len(self.contributions) >= CATCH_UP_UPLOAD_SHARE * len(self._wait_deadlines)
@@ -223,7 +242,11 @@ class RoundCollector:
         self.batch = self.list_contributions()
         return self.batch
 
-    def _open_round(self, head: CommitRecord) -> None:
+    def _open_round(self, head: CommitRecord, view_key: bytes) -> None:
+        ciphertext = self.encrypted_view.ciphertext if self.encrypted_view else b""
+        self.encrypted_view = self.decrypted_view = None
+        if (content := decrypt_view(ciphertext, view_key)) and compute_digest(content) == head.view:
+            self.decrypted_view = DecryptedView(ciphertext[:NONCE_BYTES], view_key, content)
         self.head, self.batch, self._timer = head, None, None
         self.recent_views.append(head.view)
         self.contributions, self.serials = {}, {}

@@ -35,6 +35,14 @@ class SendPrefetch:
 
 
 @dataclass(frozen=True)
+class SendEncryptedView:
+    """Send `ciphertext` as `EncryptedChunk`s."""
+
+    run: str
+    ciphertext: bytes
+
+
+@dataclass(frozen=True)
 class SendAssignment:
     """Send `blobs`, then an `Assignment` that is based on `round`."""
 
@@ -44,6 +52,7 @@ class SendAssignment:
     grant: int
     attempt: int
     max_seconds: float
+    view_key: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -57,7 +66,15 @@ class SendModel:
 
 CompleteMessage = CatalogUpdate | Charges | Cancellation | RunUnavailable
 """These need no proof and no blob, and are sent as they are."""
-SessionAction = CompleteMessage | SendCatchUp | SendOutcome | SendPrefetch | SendAssignment | SendModel
+SessionAction = (
+    CompleteMessage
+    | SendCatchUp
+    | SendOutcome
+    | SendPrefetch
+    | SendEncryptedView
+    | SendAssignment
+    | SendModel
+)
 
 
 def answer_model_request(run: str, head: CommitRecord) -> SendModel | SendPrefetch:
