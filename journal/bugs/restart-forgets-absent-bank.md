@@ -22,11 +22,23 @@ Those two numbers are a judgement, and not measured.
 
 A bank can also go down after the restart. Up to 50 banks are therefore counted again in the last 40% of the training, each once. The contributors of one round would not do: with dropouts, no round has all.
 
-**Open.** Banks are counted and not named, so a new bank hides an absent one: a tester saw 0.293 fall to 0.099 that way. Two designs were considered, and neither was built. A histogram of hashed
-names in the model would let every bank confirm a guessed member. The names in the last round's record are a random subset under dropouts. The leader would have to keep the union of a run's late
-contributors with each version. A bank that goes down only for the trees is not noticed either.
+**A new bank hid an absent one.** Counts cannot tell them apart: a tester saw 0.293 fall to 0.099 that way. Above 50 banks, one that stopped during the run was not noticed either.
+When training ends, the leader now reads the names in the commit records: those of the last 40% of this training, and of each of the last seven runs behind the parent and the baseline.
+If too many are missing, it merges that round again with their number, which the state's header stores for the audit. The tester's case keeps 0.283.
+
+| Design | Why not |
+| --- | --- |
+| Hashed names in the model | Every bank downloads it, and could confirm a guessed member |
+| A secret of each bank, summed into the model | A lost state directory or a new key would look like an absence |
+| The names in the last record | A random subset under dropouts |
+| Every contributor of the earlier runs | A bank whose budget ends early in each run would block all restarts for good |
+| Names as an input of every merge | Changes each stored state, and knows nothing about the versions of earlier releases |
+
+A revoked bank is not expected by name. The counts still protect it for seven runs, because a coordinator cannot see that `rekey` has readmitted it.
+
+**Open.** A `warm_start` file names no run, so only the counts protect it. The audit repeats the merge with the stored number, and does not count the names again.
 
 **Cost.** The network does not improve while a bank is down. A model cannot tell an absent bank from one that has left, so its count of banks falls by a tenth of the absent
 ones in each run. One bank is given up after seven runs.
 
-**Test.** `tests/benchmarks/test_retraining.py`, `tests/stages/test_restart.py`.
+**Test.** `tests/benchmarks/test_retraining.py`, `tests/stages/test_restart.py`, `tests/coordinator/test_absent_banks.py`.

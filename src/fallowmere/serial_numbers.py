@@ -40,6 +40,13 @@ def get_cutoff(name: str, revoked_serials: frozenset[int]) -> int:
     return cutoffs.get(_compute_prefix(name), 0) if cutoffs else 0
 
 
+def get_revocation_time(name: str, revoked_serials: frozenset[int]) -> int:
+    """Return the Unix time of the latest revocation of `name`, or 0."""
+    if not (cutoff := get_cutoff(name, revoked_serials)):
+        return 0
+    return EPOCH_SECONDS + (cutoff >> _RENEWAL_BIT_COUNT) % (1 << _TIME_BIT_COUNT)
+
+
 def is_revoked(name: str, serial: int, revoked_serials: frozenset[int]) -> bool:
     """Return whether `revoked_serials` covers the certificate `serial` of the member `name`."""
     return serial in revoked_serials or 0 < serial <= get_cutoff(name, revoked_serials)

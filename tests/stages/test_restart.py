@@ -4,13 +4,16 @@ import numpy as np
 import pytest
 
 from fallowmere.bilevel.default import restart
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER
 from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.stages.baseline import MISSING_BANK_METRIC
 from fallowmere.stages.mixture import LACKS_BANKS_METRIC
 from fallowmere.stages.schedule import RESTART_METRIC
-from fallowmere.stages.states import EvaluationState
+from fallowmere.stages.states import AbsentBanks, EvaluationState
+from fallowmere.training.blobs import read_model_blob
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
+from fallowmere.training.state_deltas import decode_delta
 from tests.stages.test_evaluation import finish_run
 from tests.support.frame_banks import write_banks
 from tests.support.synthetic_banks import MASKED_AND_PLAIN
@@ -99,12 +102,20 @@ def test_restart_on_too_few_frauds_replaces_no_parent_that_had_enough(parent, tm
     assert (metrics["evaluation_has_few_frauds"], metrics["evaluation_share"]) == (1, 0)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/restart-forgets-absent-bank.md")
-def test_new_bank_does_not_hide_an_absent_one(tmp_path):
-    first = create_simulator(tmp_path / "first", 0, round_count=17)
-    finish_run(first, first.bank_ids[:2])
-    second = create_simulator(
-        tmp_path / "second", 0, round_count=4, parent=first.server.export_model(first.state)
+def test_absence_by_name_keeps_the_network_also_in_a_replay(parent, tmp_path, monkeypatch):
+    simulator = create_simulator(tmp_path / "data", 1, parent=parent, baseline=parent, is_masked=True)
+    merge_round = simulator.server.merge_round
+
+    def merge_round_twice(state, total, contributor_count):
+        result = merge_round(state, total, contributor_count, absent_banks=AbsentBanks(1, 2))
+        assert merge_round(state, total, contributor_count, decode_delta(result.state).header) == result
+        return result
+
+    monkeypatch.setattr(simulator.server, "merge_round", merge_round_twice)
+    finish_run(simulator)
+    assert restart.is_restarted(simulator.state.get_arrays())
+    metrics = simulator.result.metrics
+    assert (metrics[LACKS_BANKS_METRIC], metrics[MISSING_BANK_METRIC]) == (1, 2)
+    np.testing.assert_array_equal(
+        simulator.get_model().parameters[ENCODER], read_model_blob(parent).parameters[ENCODER]
     )
-    finish_run(second, second.bank_ids[1:])
-    assert LACKS_BANKS_METRIC in second.result.metrics

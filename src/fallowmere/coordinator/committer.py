@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fallowmere.arithmetic import describe_arithmetic
 from fallowmere.codec.container import unpack_container
 from fallowmere.concurrency import open_task_group
+from fallowmere.coordinator.absent_banks import AbsenceCheck
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.events import log_event
 from fallowmere.failpoints import RoundPhase, evaluate_failpoint
@@ -26,7 +27,7 @@ from fallowmere.protocol.settings import Policy
 from fallowmere.protocol.verdicts import REPEATED_SUM_METRIC, list_repeated_sums
 from fallowmere.replication.leadership import Commit
 from fallowmere.replication.replica import Replica
-from fallowmere.stages.states import EvaluationState, TrainingState, TreeState
+from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, EvaluationState, TrainingState, TreeState
 from fallowmere.training.server import ServerTrainer
 from fallowmere.training.state import RoundResult, ServerState
 from fallowmere.training.state_deltas import StateHeader
@@ -83,6 +84,7 @@ class Committer:
         masking: EpochMasking | None = None,
         retains_mask_sums: bool = False,
         needs_interim_model: Callable[[], bool] = lambda: False,
+        absence_check: AbsenceCheck | None = None,
     ) -> None:
         """The first record of this epoch takes from `identity` what its parent lacks.
 
@@ -90,6 +92,7 @@ class Committer:
         If `needs_interim_model()`, the round before a further cycle or the trees also commits the network.
         """
         self.masking = masking
+        self._absence_check = absence_check
         self._needs_interim_model = needs_interim_model
         self._retains_mask_sums = retains_mask_sums
         self.policy = policy
@@ -176,10 +179,18 @@ class Committer:
         head: CommitRecord,
         attempt: int,
         contributions: tuple[Contribution, ...],
-        merge: Callable[[], RoundResult],
+        merge: Callable[..., RoundResult],
     ) -> MergedRound:
         await evaluate_failpoint(RoundPhase.MERGE, head.round + 1)
         merged = await asyncio.to_thread(lambda: self._create_round(merge(), head, attempt, contributions))
+        ends_training = (
+            EVALUATION_ROUNDS_METRIC in merged.record.metrics and EVALUATION_ROUNDS_METRIC not in head.metrics
+        )
+        check = self._absence_check
+        if ends_training and check and (absent_banks := await check.count_absent_banks(head, contributions)):
+            merged = await asyncio.to_thread(
+                lambda: self._create_round(merge(absent_banks=absent_banks), head, attempt, contributions)
+            )
         log_event(
             "round_merged",
             run=merged.record.spec_id,

@@ -9,8 +9,10 @@ from importlib.metadata import version
 from msgspec.structs import replace
 
 from fallowmere.config import NodeConfig
+from fallowmere.coordinator.absent_banks import AbsenceCheck
 from fallowmere.coordinator.committer import Committer
 from fallowmere.coordinator.crash_guard import guard_trainer
+from fallowmere.coordinator.keys import read_revoked_serials
 from fallowmere.coordinator.masking.epoch_masking import EpochMasking
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.coordinator.stored_run import StoredRunCheck, draw_stream
@@ -132,6 +134,12 @@ class RunFactory:
             epoch.masking,
             self.retention.payloads,
             lambda: has_trees and spec.name not in epoch.store.state.models,
+            AbsenceCheck(
+                spec.id,
+                lambda: epoch.store.state,
+                self._replica.get_record,
+                partial(read_revoked_serials, epoch.leadership),
+            ),
         )
 
     async def load_run(self, entry: RunEntry, epoch: EpochResources) -> tuple[Committer, CommitRecord]:

@@ -85,7 +85,7 @@ from fallowmere.stages.candidates import (
 )
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
 from fallowmere.stages.revision import is_first_revision
-from fallowmere.stages.states import EvaluationState, EvaluationStep, TrainingState
+from fallowmere.stages.states import AbsentBanks, EvaluationState, EvaluationStep, TrainingState
 from fallowmere.stages.warnings import warn_once
 
 MIN_FRAUD_COUNT = 20  # With fewer held-out fraud labels, the reference is delivered.
@@ -287,6 +287,8 @@ class EvaluationServer:
             baseline_count = read_bank_count(state.arrays[BASELINE])
             if not restart.has_enough_banks(bank_count, baseline_count):
                 figures[MISSING_BANK_METRIC] = baseline_count - bank_count
+        if self.stage.absent_banks and self.stage.absent_banks.baseline_count:
+            figures[MISSING_BANK_METRIC] = float(self.stage.absent_banks.baseline_count)
         return {}, figures | self._describe_gain(state, losses, losses.get_difference(0), "baseline_gain")
 
     def _describe_gain(
@@ -344,6 +346,12 @@ def start_evaluation(
     if restart.is_restarted(state.arrays):
         ratio = max(ratio, REVERSING_BANK_RATIO if _has_new_rows(state.arrays, training) else 1)
     return EvaluationState(steps, training, state.round + 1, has_parent=True, bank_ratio=ratio)
+
+
+def add_absent_banks(stage: EvaluationState, absent_banks: AbsentBanks) -> EvaluationState:
+    """Return the result `stage` of `start_evaluation`, whose counts do not show the `absent_banks`."""
+    stage = replace(stage, absent_banks=absent_banks)
+    return replace(stage, lacks_banks=True) if stage.has_parent and absent_banks.parent_count else stage
 
 
 def _has_new_rows(arrays: Arrays, training: TrainingState) -> bool:

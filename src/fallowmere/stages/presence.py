@@ -16,7 +16,7 @@ from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.stages.interface import BankTask
 
 START_SHARE = 0.6  # The count begins after this share of the planned steps.
-_MIN_MEAN_CONTRIBUTION_COUNT = 4  # With fewer for each bank, a present bank may have had no turn.
+MIN_MEAN_CONTRIBUTION_COUNT = 4  # With fewer for each bank, a present bank may have had no turn.
 _SEGMENT_NAME = "presence_count"
 SEGMENTS: Mapping[str, Dense] = {_SEGMENT_NAME: Dense(1, 32, 1.0)}
 _COUNTS = "presence/counts"  # An array of a state: the distinct banks, and their contributions.
@@ -42,7 +42,7 @@ def update_counts(arrays: Arrays, sums: Segments, total: UploadSum) -> Arrays:
 def count_present_banks(arrays: Arrays, census_count: float) -> float:
     """Return how many of the `census_count` banks took part at the end, or all if that is unknown."""
     bank_count, contribution_count = arrays.get(_COUNTS, np.zeros(2)).tolist()
-    is_known = contribution_count >= max(_MIN_MEAN_CONTRIBUTION_COUNT * bank_count, 1)
+    is_known = contribution_count >= max(MIN_MEAN_CONTRIBUTION_COUNT * bank_count, 1)
     return min(bank_count, census_count) if is_known else census_count
 
 

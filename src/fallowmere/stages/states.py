@@ -72,6 +72,13 @@ TREE_WEIGHTS, FIRST_TREE_WEIGHTS = (0.15, 0.3, 0.55, 0.85), (0.15, 0.3, 0.5, 0.7
 EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "mixture", "baseline"]
 
 
+class AbsentBanks(msgspec.Struct, frozen=True):
+    """How many banks of a run's parent and of its baseline were absent, or 0 if that is few enough."""
+
+    parent_count: int
+    baseline_count: int
+
+
 class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
     """The next round is the first of `steps`; see `stages.evaluation`.
 
@@ -82,6 +89,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
         bank_ratio: The run's number of banks over the parent's.
         figures: The metrics of the completed steps.
         lacks_banks: Whether banks from which the parent has learned were absent, so that its network stays.
+        absent_banks: Those that the leader has found by name (`coordinator.absent_banks`).
         tree_weights: Those that the step `mixture` compares, unless they are FIRST_TREE_WEIGHTS.
     """
 
@@ -93,6 +101,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
     figures: dict[str, float] = {}
     tree_weights: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     lacks_banks: bool | msgspec.UnsetType = msgspec.UNSET
+    absent_banks: AbsentBanks | msgspec.UnsetType = msgspec.UNSET
 
     def get_tree_weights(self) -> tuple[float, ...]:
         """Return the trees' shares in the mixtures that are compared with the network."""

@@ -30,7 +30,7 @@ from fallowmere.stages.bilevel import BilevelServer
 from fallowmere.stages.candidates import list_table_widths
 from fallowmere.stages.conversion import ConversionServer, convert_arrays
 from fallowmere.stages.encoding import EncodingServer, complete_scaling, start_encoding
-from fallowmere.stages.evaluation import EvaluationServer
+from fallowmere.stages.evaluation import EvaluationServer, add_absent_banks
 from fallowmere.stages.extension import ExtendingServer
 from fallowmere.stages.interface import NUMERICAL_ERRORS, RunState, ServerStage, StageResult
 from fallowmere.stages.masked_histograms import subtract_histogram_bytes
@@ -41,6 +41,7 @@ from fallowmere.stages.screening import MIN_SCREENED_ROUND_COUNT, ScreeningServe
 from fallowmere.stages.states import (
     SCREENING_STAGE,
     TREE_STAGE,
+    AbsentBanks,
     ConversionState,
     EncodingState,
     EvaluationState,
@@ -200,13 +201,14 @@ class ServerTrainer:
         total: UploadSum,
         contributor_count: int,
         stored_header: StateHeader | None = None,
+        absent_banks: AbsentBanks | None = None,
     ) -> RoundResult:
         """Return the round after `state`, given the sum of `contributor_count` uploads.
 
         A masked `total` is the result of `remove_masks`. If the sum is unusable or leads to a non-finite
         state, only the round number and the layout advance. The result is reproducible bit for bit: BLAS is
         limited to one thread. To recompute a committed round, pass its `stored_header`, which has the format
-        and the settings of its leader.
+        and the settings of its leader. `absent_banks` counts only if an evaluation follows this round.
         """
         with state.lock, self._learner.limit_threads(), np.errstate(all="ignore"):
             self._job.check_digest("committed state", state.header.job)
@@ -236,6 +238,10 @@ class ServerTrainer:
                 header = replace(header, masking=masking)
             else:
                 result = stage_server.merge_sum(run_state, total)
+            if stored_header and isinstance(stored_header.stage, EvaluationState):
+                absent_banks = stored_header.stage.absent_banks or None
+            if absent_banks and isinstance(next_stage := result.next_stage, EvaluationState):
+                result = dataclasses.replace(result, next_stage=add_absent_banks(next_stage, absent_banks))
             try:
                 delta = create_stage_delta(header, run_state, result)
             except FloatingPointError as error:
@@ -249,9 +255,14 @@ class ServerTrainer:
                 metrics[ABANDONED_COUNT_METRIC] = float(header.masking.abandoned_count)
             return self._create_result(state, delta, result.next_stage, metrics)
 
-    def skip_round(self, state: ServerState, stored_header: StateHeader | None = None) -> RoundResult:
+    def skip_round(
+        self,
+        state: ServerState,
+        stored_header: StateHeader | None = None,
+        absent_banks: AbsentBanks | None = None,
+    ) -> RoundResult:
         """Return the round after `state` if it has no readable sum. Nothing is applied, or counted."""
-        return self.merge_round(state, create_empty_sum(state.header.layout), 0, stored_header)
+        return self.merge_round(state, create_empty_sum(state.header.layout), 0, stored_header, absent_banks)
 
     def export_model(self, state: ServerState, result: RoundResult | None = None) -> Buffer:
         """Return the blob for `blobs.read_model_blob` of `state`, or of a `result` merged from it."""

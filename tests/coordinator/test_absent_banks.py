@@ -1,0 +1,107 @@
+"""Which banks of its parent or baseline a run lacks, according to the commit records."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from fallowmere.coordinator.absent_banks import MAX_ANCESTOR_COUNT, AbsenceCheck
+from fallowmere.coordinator.committer import Committer
+from fallowmere.protocol.records import Contribution
+from fallowmere.serial_numbers import EPOCH_SECONDS, encode_cutoff
+from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, AbsentBanks
+from fallowmere.training.state import RoundResult
+from tests.runs.states import create_service_with_version, describe_parent_gain
+from tests.support.records import create_record
+
+ROUND_COUNT = 9  # That of each version of `StoredService`.
+RECORD_TIME = EPOCH_SECONDS + 1000
+
+
+class History:
+    """A service whose first version has the banks `cohort` in each round."""
+
+    def __init__(self, cohort="abc"):
+        self.service, self.revoked_serials = create_service_with_version(), []
+        self._cohorts = {"first": [cohort] * ROUND_COUNT}
+
+    def start_run(self, cohorts, **fields):
+        self.run = self.service.submit_run(**fields)
+        self._cohorts[self.run] = cohorts
+        return AbsenceCheck(self.run, lambda: self.service.state, self.get_record, self.read_revoked_serials)
+
+    def count_absent_banks(self, cohorts, parent="current"):
+        """Return the result for a new run whose training rounds have `cohorts`."""
+        check = self.start_run(cohorts, parent=parent)
+        head, last = (asyncio.run(self.get_record(self.run, len(cohorts) - offset)) for offset in (1, 0))
+        return asyncio.run(check.count_absent_banks(head, last.contributions))
+
+    async def get_record(self, stream, number):
+        names = self._cohorts[stream][number - 1] if number else ()
+        contributions = tuple(Contribution(name, "", 0) for name in names)
+        return create_record(
+            None, 1, "", run_id=stream, round=number, contributions=contributions, time=RECORD_TIME
+        )
+
+    async def read_revoked_serials(self):
+        return self.revoked_serials
+
+
+@pytest.mark.parametrize(
+    ("cohorts", "expected"),
+    [
+        (["bcd"] * 9, AbsentBanks(1, 0)),
+        (["abcd"] * 5 + ["bcd"] * 15, AbsentBanks(1, 0)),
+        (["abcd"] * 9, None),
+        (["ab", "bc", "ca"] * 3, None),
+        (["bcd"] * 5 + ["abcd"] * 15, None),
+        (["b", "c"], None),
+    ],
+    ids=["replaced", "stopped", "added", "dropouts", "late", "too short"],
+)
+def test_new_bank_does_not_hide_an_absent_one(cohorts, expected):
+    assert History().count_absent_banks(cohorts) == expected
+
+
+def test_cold_start_lacks_the_bank_of_its_baseline():
+    assert History().count_absent_banks(["bcd"] * 9, parent=None) == AbsentBanks(0, 1)
+
+
+@pytest.mark.parametrize(("absent_count", "expected"), [(30, None), (130, AbsentBanks(130, 0))])
+def test_large_consortium_may_lose_a_fifth_of_its_banks_during_a_run(absent_count, expected):
+    names = [f"bank-{index}" for index in range(600)]
+    assert History(names).count_absent_banks([names] * 5 + [names[absent_count:]] * 15) == expected
+
+
+@pytest.mark.parametrize(("offset_seconds", "expected"), [(60, None), (-60, AbsentBanks(1, 0))])
+def test_bank_has_left_if_it_was_revoked_after_its_last_contribution(offset_seconds, expected):
+    history = History()
+    history.revoked_serials.append(encode_cutoff("a", RECORD_TIME + offset_seconds))
+    assert history.count_absent_banks(["bcd"] * 9) == expected
+
+
+@pytest.mark.parametrize("first_cohort", ["bcd", "abcd"], ids=["absent", "leaves early"])
+def test_bank_has_left_after_seven_runs(first_cohort):
+    history = History()
+    cohorts = [first_cohort] + ["bcd"] * (ROUND_COUNT - 1)
+    for _ in range(MAX_ANCESTOR_COUNT):
+        assert history.count_absent_banks(cohorts) == AbsentBanks(1, 0)
+        history.service.finish_run(history.run, describe_parent_gain(0))
+    assert history.count_absent_banks(cohorts) is None
+
+
+def test_committer_merges_the_last_training_round_with_the_absent_banks():
+    history = History()
+    check = history.start_run(["bcd"] * 9, parent="current")
+    head, last = (asyncio.run(history.get_record(history.run, number)) for number in (8, 9))
+
+    def merge_round(state, total, contributor_count, absent_banks=None):
+        metrics = {EVALUATION_ROUNDS_METRIC: 4.0}
+        return RoundResult(repr(absent_banks).encode(), True, b"view", (), {}, head.layout, metrics)
+
+    policy = SimpleNamespace(job="job", quorum=1, bank_count=3, is_final_round=lambda *_: False)
+    trainer, log = SimpleNamespace(merge_round=merge_round), SimpleNamespace(epoch=1)
+    committer = Committer(policy, trainer, None, log, absence_check=check)
+    seal = SimpleNamespace(attempt=0, contributions=last.contributions)
+    merged = asyncio.run(committer.merge_round(head, seal, None))
+    assert merged.result.state == repr(AbsentBanks(1, 0)).encode()
