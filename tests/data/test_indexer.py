@@ -587,3 +587,16 @@ def test_run_that_begins_on_earlier_rows_says_why(location, monkeypatch, caplog)
         pq.write_table(create_table(seed=1), directory / "train.parquet")
         assert bank_indexer.get_newest_index().train.table_digest == earlier.train.table_digest
     assert "train.complete was not touched" in caplog.text
+
+
+def test_only_a_bank_without_an_index_pauses_its_reads_for_rounds(location, monkeypatch):
+    """A round of the bank itself may wait for any later index."""
+    pauses = []
+    monkeypatch.setattr(indexer.RoundPauser, "pause_for_rounds", lambda _: pauses.append(None))
+    monkeypatch.setattr(BankIndexer, "_start_build", lambda _: None)
+    with BankIndexer(*location) as bank_indexer:
+        bank_indexer.get_index().train.path.unlink()
+        assert len(pauses) > 20
+        pauses.clear()
+        assert bank_indexer.get_index().train.path.exists()
+    assert not pauses

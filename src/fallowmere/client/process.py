@@ -40,6 +40,7 @@ from fallowmere.runs.status import RunStatus
 from fallowmere.training.blobs import read_model_blob
 from fallowmere.training.settings import compute_job_digest
 from fallowmere.transport.backoff import Backoff
+from fallowmere.work_priority import PRIORITY_LOCK_FILE_NAME, priority_lock_path
 
 PREDICTIONS_FILE_NAME = "predictions.parquet"
 SCORING_NICENESS = 15
@@ -51,8 +52,12 @@ _logger = logging.getLogger(__name__)
 
 @contextmanager
 def open_bank_state(node: NodeConfig) -> Iterator[Meter]:
-    """Lock the state directory of the bank `node`, open its event log, and yield its meter."""
+    """Lock the state directory of the bank `node`, open its event log, and yield its meter.
+
+    Its background work yields to its own rounds, unless `priority_lock_path` is that of several banks.
+    """
     directory = node.state_directory
+    priority_lock_path.set(priority_lock_path.get() or directory / PRIORITY_LOCK_FILE_NAME)
     try:
         with lock_directory(directory):
             open_event_log(directory)

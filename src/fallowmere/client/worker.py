@@ -37,6 +37,7 @@ from fallowmere.stages.states import EncodingState
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import View, ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement
+from fallowmere.work_priority import Work, announce_work
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
@@ -322,8 +323,9 @@ class Worker:
             work_share,
             has_lost_state,
         )
-        computation = asyncio.get_running_loop().run_in_executor(None, compute_upload)
-        await self._wait_for_computation(channel, computation, round_number, attempt)
+        with announce_work(Work.ROUND):
+            computation = asyncio.get_running_loop().run_in_executor(None, compute_upload)
+            await self._wait_for_computation(channel, computation, round_number, attempt)
         upload = computation.result()
         seconds = time.monotonic() - started_at
         if view.arrays:

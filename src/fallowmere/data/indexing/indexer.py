@@ -7,7 +7,8 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from pathlib import Path
 from typing import Self, TypeVar
@@ -15,8 +16,9 @@ from typing import Self, TypeVar
 import msgspec
 
 from fallowmere.client_imports import limit_client_imports
+from fallowmere.concurrency import count_cores
 from fallowmere.data.files import watcher
-from fallowmere.data.files.interruption import check_interruption, interrupt_on
+from fallowmere.data.files.interruption import check_interruption, interrupt_on, pause_with
 from fallowmere.data.files.snapshot import TableChangedError
 from fallowmere.data.indexing import pages
 from fallowmere.data.indexing.cache import is_intact
@@ -26,6 +28,14 @@ from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.memory import tune_client_memory
+from fallowmere.work_priority import (
+    RoundPauser,
+    Work,
+    acquire_slot,
+    announce_work,
+    priority_lock_path,
+    wait_for_work,
+)
 
 # A failed build is repeated, since a read error may be transient. The delay doubles up to the maximum.
 RETRY_SECONDS, MAX_RETRY_SECONDS = 60.0, 3600.0
@@ -34,6 +44,8 @@ _MAX_LISTING_SHARE = 0.01
 _POLL_SECONDS = 0.2
 # Pages take at most this share of one core.
 MAX_PAGE_CPU_SHARE = 0.02
+# The longest waits for the builds of other banks that share `priority_lock_path`.
+FIRST_INDEX_WAIT_SECONDS, BACKGROUND_WAIT_SECONDS = 15.0, 60.0
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -148,7 +160,13 @@ class BankIndexer:
 
     def _open_first_index(self) -> BankIndex:
         try:
-            return self._loader.use_first_index(self._adopt_index)
+            # A round that uses an earlier index waits for this call, which must not pause for that round.
+            with (
+                _yield_cores(Work.FIRST_INDEX, FIRST_INDEX_WAIT_SECONDS)
+                if self._index is None
+                else nullcontext()
+            ):
+                return self._loader.use_first_index(self._adopt_index)
         except InputError as error:
             if self._index is None and not any(self._cache_directory.glob("validation.*.cache")):
                 raise
@@ -247,6 +265,7 @@ class BankIndexer:
 
     def _start_build(self, has_pages: bool = False) -> None:
         arguments: list[str | Path] = [self._bank_directory, self._cache_directory, str(int(has_pages))]
+        arguments.append(priority_lock_path.get() or "")
         encoded_schema = msgspec.json.encode(self._schema)
         self._process = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, *arguments, encoded_schema, *self._observed_signatures],
@@ -266,27 +285,51 @@ class BankIndexer:
         return process.returncode, message.decode()
 
 
+@contextmanager
+def _yield_cores(work: Work, timeout_seconds: float) -> Iterator[None]:
+    """Wait until `work` runs on fewer than all cores, and pause the block's reads during each round."""
+    with (
+        pause_with(RoundPauser().pause_for_rounds),
+        acquire_slot(work, count_cores(), timeout_seconds, check_interruption),
+    ):
+        check_interruption()
+        yield
+
+
 def _exit_with_parent() -> None:
     os.read(sys.stdin.fileno(), 1)
     os._exit(1)
 
 
 def _run_build(
-    bank_directory: str, cache_directory: str, has_pages: str, encoded_schema: str, *signatures: str
+    bank_directory: str,
+    cache_directory: str,
+    has_pages: str,
+    lock_path: str,
+    encoded_schema: str,
+    *signatures: str,
 ) -> int:
-    with limit_client_imports():
-        importlib.import_module("fallowmere.data.indexing.cache_builder")
-    tune_client_memory()
     threading.Thread(target=_exit_with_parent, daemon=True).start()
+    priority_lock_path.set(Path(lock_path) if lock_path else None)
     schema = msgspec.json.decode(encoded_schema, type=Schema)
+    if int(has_pages):
+        # An export needs the complete index, and would build a missing one while the bank cannot score.
+        wait_for_work(Work.COMPLETE_INDEX, BACKGROUND_WAIT_SECONDS)
     try:
-        entries = list_entries(Path(bank_directory), schema, Path(cache_directory))
-        for entry, signature in zip(entries, signatures, strict=True):
-            if entry.snapshot.signature != signature:
-                raise TableChangedError(f"{entry.snapshot.path} changed before it was read")
-            cache = entry.open_cache(is_background=True, keep_others=True)
-            for label in pages.list_requested_labels(cache) if int(has_pages) else ():
-                entry.build_page(label)
+        with (
+            nullcontext() if int(has_pages) else announce_work(Work.COMPLETE_INDEX),
+            _yield_cores(Work.COMPLETE_INDEX, BACKGROUND_WAIT_SECONDS),
+        ):
+            with limit_client_imports():
+                importlib.import_module("fallowmere.data.indexing.cache_builder")
+            tune_client_memory()
+            entries = list_entries(Path(bank_directory), schema, Path(cache_directory))
+            for entry, signature in zip(entries, signatures, strict=True):
+                if entry.snapshot.signature != signature:
+                    raise TableChangedError(f"{entry.snapshot.path} changed before it was read")
+                cache = entry.open_cache(is_background=True, keep_others=True)
+                for label in pages.list_requested_labels(cache) if int(has_pages) else ():
+                    entry.build_page(label)
     except (FallowmereError, OSError) as error:
         # A longer message could fill the pipe, which the parent reads only after the exit.
         sys.stdout.buffer.write(str(error)[:4000].encode(errors="backslashreplace"))

@@ -5,6 +5,7 @@ from typing import Any, BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.data.files.interruption import check_interruption
 from fallowmere.data.formats.ages import compute_age_days
 from fallowmere.data.indexing.cache import Sections
 from fallowmere.data.indexing.strata import STRATUM_COUNT, Strata
@@ -61,6 +62,7 @@ class RecordBuffer:
         by_numbers = find_stopping_rows(
             hash_numbers(records, self._split.numeric_count), records["label"] > 0
         )
+        check_interruption()
         id_sides = records["is_stopping_row"]
         by_identity = np.where(id_sides, id_sides == STOPPING_ID, by_numbers)
         if self._split.has_time:
@@ -87,6 +89,7 @@ class RecordBuffer:
             offset, step = file.tell(), max(BLOCK_BYTES // item_bytes, 1)
             items: NDArray[Any] = np.frombuffer(content, f"V{item_bytes}")
             for start in range(0, len(order), step):
+                check_interruption()
                 file.write(items.take(order[start : start + step]).data)
             return offset
 
