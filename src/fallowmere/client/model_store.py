@@ -1,5 +1,6 @@
 """A bank's exports: `MODELS/NAME/versions/NUMBER-DIGEST/`, and the link `MODELS/NAME/current`."""
 
+import hashlib
 import os
 import shutil
 from contextlib import suppress
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
+from blake3 import blake3
 
 from fallowmere.checked_files import add_json_digest, read_checked_json
 from fallowmere.errors import InputError
@@ -138,4 +140,5 @@ class ModelStore:
 
 
 def _hash_file(path: Path) -> str:
-    return compute_digest(path.read_bytes())
+    with path.open("rb", buffering=0) as file:
+        return hashlib.file_digest(file, blake3).hexdigest()  # type: ignore[arg-type]

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
+from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.problem import HEAD, Arrays
 from fallowmere.checked_files import DamagedFileError, add_digest, read_checked
@@ -24,7 +25,6 @@ from fallowmere.errors import InputError
 from fallowmere.files import wait_for_lock, write_atomically
 from fallowmere.hashing import compute_digest
 from fallowmere.training.blobs import SharedModel, is_finite
-from fallowmere.training.tensor_files import read_tensor_file
 from fallowmere.training.warm_start import PARAMETERS_PREFIX
 
 HEADS_DIRECTORY_NAME = "heads"
@@ -113,8 +113,9 @@ def is_head_replaced(state_directory: Path, round_number: int, export_path: Path
     for head_path in (path, *path.parent.glob(f"{path.stem}-*{path.suffix}")):
         with suppress(FileNotFoundError, DamagedFileError):
             heads.append(_read_head(head_path).arrays.get(HEAD))
-    with suppress(InputError):
-        exported = read_tensor_file(export_path).tensors.get(PARAMETERS_PREFIX + HEAD, ()) if heads else ()
+    # The other tensors are 25 times as large. An export whose head is damaged should be replaced too.
+    with suppress(OSError, SafetensorError, TypeError), safe_open(export_path, "numpy") as reader:
+        exported = reader.get_tensor(PARAMETERS_PREFIX + HEAD)
         return bool(heads) and not any(head is None or np.array_equal(head, exported) for head in heads)
     return False
 

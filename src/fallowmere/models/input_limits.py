@@ -55,14 +55,15 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
         _draw_rows(bank.train, TRAIN_ROW_COUNTS, rng),
         _draw_rows(bank.trusted, TRUSTED_ROW_COUNTS, rng),
     )
-    legitimate, frauds = train[train.label == 0], train[train.label > 0]
+    fraud_count = np.count_nonzero(train.label)
+    legitimate, frauds = train[fraud_count:], train[:fraud_count]
     if not (len(legitimate) and len(frauds)):
         return {}
     # The scores are calibrated on the trusted rows, which can be older than the training rows.
     reference = (
         trusted[trusted.label == 0] if bank.trusted.negative_count >= MIN_REFERENCE_ROWS else legitimate
     )
-    reference = reference[:MAX_REFERENCE_ROWS]
+    reference = add_row_keys(reference[:MAX_REFERENCE_ROWS])
     label_rate = bank.train.positive_count / (bank.train.positive_count + bank.train.negative_count)
     shift = np.float32(fit_shift(compute_logits(reference), label_rate * len(reference), 0, np.inf))
     limits, is_suspect = fit_range_limits(
@@ -92,19 +93,20 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
 
 def _draw_rows(table: StratifiedRows, counts: tuple[int, int], rng: np.random.Generator) -> Rows:
     available_counts = [int(table.cache.count_records(label).sum()) for label in (1, 0)]
-    return add_row_keys(table.sample(rng, *map(min, counts, available_counts)))
+    return table.sample(rng, *map(min, counts, available_counts))
 
 
 def _fix_columns(
     blocks: Arrays, suspects: list[int], train: Rows, trusted: Rows, compute_logits: LogitFunction
 ) -> Arrays:
     """Make columns constant while the trusted rows gain enough. Categorical ones have the last indices."""
-    frauds = train[train.label > 0][:MAX_REFERENCE_ROWS]
+    frauds = add_row_keys(train[np.flatnonzero(train.label > 0)[:MAX_REFERENCE_ROWS]])
+    keyed_trusted = add_row_keys(trusted)
     fraud_logits = compute_logits(apply_input_limits(frauds, blocks))
 
     def measure_likelihood(candidate: Arrays) -> float:
         # A free scale keeps an overconfident model from gaining by the loss of its best column.
-        logits = compute_logits(apply_input_limits(trusted, candidate))
+        logits = compute_logits(apply_input_limits(keyed_trusted, candidate))
         if np.std(compute_logits(apply_input_limits(frauds, candidate)) - fraud_logits) > MAX_FRAUD_DEVIATION:
             return -np.inf
         return fit_logistic((logits - logits.mean())[None], trusted.label)
@@ -133,11 +135,12 @@ def _fix_columns(
 def _measure_missing_labels(train: Rows, trusted: Rows) -> Vector:
     """Return for each column the evidence, in nats, that one value or quantile lacks fraud labels."""
     quantiles, rows = np.linspace(0, 1, QUANTILE_COUNT + 1)[1:-1], concatenate_rows([trusted, train])
-    values = np.hsplit(rows.numeric, 2)[0].T
+    values = np.ascontiguousarray(np.hsplit(rows.numeric, 2)[0].T)
+    edges = np.quantile(values[:, : len(trusted)], quantiles, axis=1).T
     columns = [
         # Seven comparisons are faster than the bisection of `searchsorted`.
-        (column > np.quantile(column[: len(trusted)], quantiles)[:, None]).sum(axis=0, dtype=np.uint8)
-        for column in map(np.ascontiguousarray, values)
+        (column.astype(edges.dtype) > column_edges[:, None]).view(np.uint8).sum(axis=0, dtype=np.uint8)
+        for column, column_edges in zip(values, edges, strict=True)
     ]
     columns += [rank_keys(column)[1] for column in rows.categorical.T.astype(np.int64)]
     kinds = 2 * (np.arange(len(rows)) >= len(trusted)) + rows.label.astype(np.intp)

@@ -54,7 +54,8 @@ def fit_range_limits(
     limits[0] = NO_LIMIT
     mean_score = float(compute_scores(reference).mean())
     for index in range(column_count):
-        values = select_values(legitimate.numeric, index)
+        # Sorting once is faster than the partitions of each `quantile`.
+        values = np.sort(select_values(legitimate.numeric, index))
         if (limit := _find_limit(values, select_values(frauds.numeric, index))) is None:
             continue
         substitute = limit
@@ -77,7 +78,7 @@ def _limit_to_reference(limit: float, values: Vector, reference_values: Vector) 
 
 def select_values(numeric: Matrix, column_index: int) -> Vector:
     """Return a column's scaled values that are not null."""
-    values: Vector = numeric[numeric[:, numeric.shape[1] // 2 + column_index] == 0, column_index]
+    values: Vector = numeric[:, column_index].compress(numeric[:, numeric.shape[1] // 2 + column_index] == 0)
     return values
 
 

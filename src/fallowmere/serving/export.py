@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from fallowmere.bilevel.problem import CORRECTION, EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING
+from fallowmere.bilevel.problem import CORRECTION, EXPORTED_BLOCKS, SCORED_BLOCKS, WEIGHTING, Arrays
 from fallowmere.checked_files import DamagedFileError
 from fallowmere.client.model_store import CURRENT_LINK_NAME
 from fallowmere.client.own_model import read_head_id_column
@@ -54,12 +54,17 @@ class Export:
 
 
 def export_model(
-    model: SharedModel, bank: LocalBank | None, output_directory: Path, alert_rate: float | None = None
+    model: SharedModel,
+    bank: LocalBank | None,
+    output_directory: Path,
+    alert_rate: float | None = None,
+    own_parameters: Arrays | None = None,
 ) -> list[Path]:
     """Write `model` with the head of `bank`, or with the shared head, and return the paths.
 
     Only the built-in models have an ONNX form, and only if their categories are not encrypted.
     With `alert_rate`, the export has the threshold at which that share of the bank's rows are alerts.
+    `own_parameters` is the result of `bank.personalize_model(model)`, if the caller has it.
     """
     if alert_rate is not None and bank is None:
         raise InputError("an alert rate needs a bank's rows: pass --bank, or export from a bank's bundle")
@@ -70,7 +75,7 @@ def export_model(
     architecture, header = model.restore_architecture(), model.header
     probe = ModelProbe(header.settings.model, architecture, header.schema)
     header = msgspec.structs.replace(header, probe_scores=probe.complete_scores(header.probe_scores))
-    parameters = model.parameters if bank is None else bank.personalize_model(model)
+    parameters = model.parameters if bank is None else own_parameters or bank.personalize_model(model)
     scaling = model.scaling.restore_null_codes(parameters)
     blocks = model.parameters | parameters
     if bank is not None:  # The bank's head includes it.

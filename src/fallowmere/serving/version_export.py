@@ -44,9 +44,10 @@ def export_version(request: ExportRequest, model_blob: bytes) -> None:
         raise InputError(f"the model of run {run.id} is not that of its spec: {'; '.join(objections)}")
     model = decrypt_bank_model(node, replace(read_model_blob(model_blob), origin=request.origin))
     bank = LocalBank.from_run(run)
-    export_model(model, bank, Path(request.output_directory), request.alert_rate)
+    parameters = bank.personalize_model(model)
+    export_model(model, bank, Path(request.output_directory), request.alert_rate, parameters)
     index = open_offline_index(bank.data_directory, header.schema, run.cache_directory)
-    write_held_out_quality(run.directory, index, model, bank.personalize_model(model))
+    write_held_out_quality(run.directory, index, model, parameters)
 
 
 def start_export_server(settings: TrainingSettings) -> None:

@@ -161,7 +161,10 @@ def _translate_value_errors(batch: Batch, name: str, indices: NDArray[np.int32])
 def find_regular_texts(texts: pa.Array) -> NDArray[np.bool_]:
     """Return which of the lower-case `texts`, none of which is null, are the same in every `Spelling`."""
     is_null_word = pc.is_in(texts, pa.array(NULL_WORDS, texts.type))
-    return np.asarray(pc.and_not(pc.match_substring_regex(texts, REGULAR_TEXT), is_null_word))
+    # Most ids are one word, and this test is ten times as fast as the pattern.
+    if (is_regular := pc.ascii_is_alnum(texts)).false_count:
+        is_regular = pc.match_substring_regex(texts, REGULAR_TEXT)
+    return np.asarray(pc.and_not(is_regular, is_null_word))
 
 
 def _hash_values(batch: Batch, name: str, values: pa.Array, seed: int, last: Spelling) -> NDArray[np.uint32]:

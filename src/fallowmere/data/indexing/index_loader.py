@@ -93,7 +93,6 @@ class IndexLoader:
 
         If a table is invalid or is still being written after the wait, the index is the previous one.
         """
-        clear_verified_caches()
 
         def wait_for_tables() -> list[TableSnapshot]:
             if not self._has_previous_index(can_estimate=False):
@@ -145,10 +144,12 @@ def use_offline_index(
     bank_directory: Path, schema: Schema, cache_directory: Path, use: Callable[[BankIndex], _Result]
 ) -> _Result:
     """Return `use` of the complete index, for a command other than the client that owns `cache_directory`."""
+    clear_verified_caches()
     loader = IndexLoader(bank_directory, schema, cache_directory, is_offline=True)
     return loader.use_complete_index(lambda index, _: use(index))
 
 
 def open_offline_index(bank_directory: Path, schema: Schema, cache_directory: Path) -> BankIndex:
-    """Return the index that `use_offline_index` uses."""
-    return use_offline_index(bank_directory, schema, cache_directory, lambda index: index)
+    """Return the index that `use_offline_index` uses, without verifying an unchanged cache again."""
+    loader = IndexLoader(bank_directory, schema, cache_directory, is_offline=True)
+    return loader.use_complete_index(lambda index, _: index)

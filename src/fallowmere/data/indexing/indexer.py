@@ -21,7 +21,7 @@ from fallowmere.data.files import watcher
 from fallowmere.data.files.interruption import check_interruption, interrupt_on, pause_with
 from fallowmere.data.files.snapshot import TableChangedError
 from fallowmere.data.indexing import pages
-from fallowmere.data.indexing.cache import is_intact
+from fallowmere.data.indexing.cache import clear_verified_caches, is_intact
 from fallowmere.data.indexing.index import BankIndex, CacheEntry, find_latest_index, list_entries
 from fallowmere.data.indexing.index_loader import IndexLoader
 from fallowmere.data.schema import Schema
@@ -152,6 +152,7 @@ class BankIndexer:
         """
         with self._lock, interrupt_on(self.closed):
             self._stop_build()
+            clear_verified_caches()
             return self._loader.use_complete_index(lambda *opened: use(self._adopt_index(*opened)))
 
     def get_complete_index(self) -> BankIndex:
