@@ -37,6 +37,7 @@ class Work(IntEnum):
     ROUND = 0
     FIRST_INDEX = 1
     COMPLETE_INDEX = 2
+    FIRST_EXPORT = 3
 
 
 @contextmanager

@@ -1,6 +1,7 @@
 """A bank acts only on what a coordinator has signed."""
 
 import asyncio
+from contextlib import ExitStack
 from unittest import mock
 
 import msgspec
@@ -27,6 +28,7 @@ from fallowmere.protocol.participant import Progress, add_pending
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.row_values import RowValues
 from fallowmere.training.views import ViewChanges, ViewDelta, ViewHeader
+from fallowmere.work_priority import Work, announce_work, priority_lock_path
 from tests.client.scripted_session import TIMEOUT_SECONDS, ScriptedBank, ScriptedChannel, wait_until
 from tests.support.records import create_record
 
@@ -173,3 +175,33 @@ async def test_bank_prepares_batches_unless_it_has_reduced_its_work(tmp_path, wo
     assert "no valid coordinator signature" in str(channel.error)
     assert trainer.prepare_rounds.call_count == 2
     assert trainer.prepare_batches.call_args_list == expected_count * [mock.call(views.get_view(), b"head")]
+
+
+@pytest.mark.parametrize("ending", ["export", "round", "timeout"])
+async def test_computation_waits_for_a_first_export(tmp_path, monkeypatch, ending):
+    priority_lock_path.set(tmp_path / "priority.lock")
+    monkeypatch.setattr("fallowmere.client.worker.MAX_EXPORT_WAIT_SHARE", 1e-3 if ending == "timeout" else 1)
+    async with ScriptedBank(tmp_path) as bank:
+        assignment = Assignment(bank.run.id, bank.sign_record(RECORD), 1, 0)
+        channel = ScriptedChannel(bank.charges, create_catch_up(bank, RECORD), assignment)
+        bank.start_session(channel)
+        worker = bank.create_worker()
+        with (
+            mock.patch.object(worker, "_update_view"),
+            mock.patch.object(worker, "_views", round=-1),
+            mock.patch.object(worker, "uploads", **{"compute_upload.return_value": None}) as uploads,
+            mock.patch.object(worker, "_check_category_key"),
+            mock.patch.object(channel, "wait_for_cancellation", wraps=channel.wait_for_cancellation) as wait,
+            ExitStack() as export,
+        ):
+            export.enter_context(announce_work(Work.FIRST_EXPORT))
+            bank.start_task(worker.run_rounds())
+            if ending != "timeout":
+                await wait_until(lambda: wait.call_count > 1)
+                assert not uploads.compute_upload.called
+            if ending == "export":
+                export.close()
+            elif ending == "round":
+                channel.push(Cancellation(bank.run.id, RECORD.round + 1))
+            await channel.wait_for_request(Decline)
+    assert uploads.compute_upload.called == (ending != "round")

@@ -5,8 +5,8 @@ import fcntl
 import os
 import threading
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
-from dataclasses import dataclass
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO
 
@@ -32,11 +32,13 @@ from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.catalog import Catalog, CatalogVersion
 from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.tensor_files import SAFETENSORS_FILE_NAME
+from fallowmere.work_priority import POLL_SECONDS, Work, announce_work
 
 EXPORT_MODULE = "fallowmere.serving.version_export"
 EXPORT_NICENESS = 10
 TABLE_POLL_SECONDS = 2.0
-_LOCK_POLL_SECONDS = 0.1
+# An export that takes longer waits for a table or builds an index, and rounds stop waiting for it.
+MAX_PRECEDENCE_SECONDS = 15.0
 _MAX_ERROR_LENGTH = 4000
 
 
@@ -64,6 +66,7 @@ class VersionInstaller:
     session: Session
     store: ModelStore
     export_lock_path: Path
+    _has_tried_export: bool = field(default=False, init=False)
 
     async def restore_version(self) -> bool:
         """Switch to an earlier export of the version, and return False if there is no intact one."""
@@ -95,7 +98,18 @@ class VersionInstaller:
         """Fit the bank's head in another process, and switch to the export.
 
         That process yields to the rounds, unless the bank cannot score with this model until it ends.
+        The rounds then yield to the first attempt, if the model is built in: a custom one may hang.
         """
+        is_first = not (self._has_tried_export or self.store.read_current())
+        self._has_tried_export = True
+        with ExitStack() as announcement:
+            if is_first and self.run.spec.training.model in BUILTIN_MODELS:
+                announcement.enter_context(announce_work(Work.FIRST_EXPORT))
+                timer = asyncio.get_running_loop().call_later(MAX_PRECEDENCE_SECONDS, announcement.close)
+                announcement.callback(timer.cancel)
+            await self._install_export()
+
+    async def _install_export(self) -> None:
         run, version = self.run, self.version
         if (progress := run.read_progress()) and (conflict := run.find_conflict(progress, version.stream)):
             raise InputError(conflict)
@@ -207,7 +221,7 @@ async def _lock_file(path: Path) -> AsyncIterator[None]:
             with suppress(BlockingIOError):
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
-            await asyncio.sleep(_LOCK_POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
         yield
 
 

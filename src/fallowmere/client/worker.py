@@ -37,7 +37,7 @@ from fallowmere.stages.states import EncodingState
 from fallowmere.training.client import ClientTrainer
 from fallowmere.training.views import View, ViewCache, has_all_parts
 from fallowmere.transport.signatures import RoundStatement
-from fallowmere.work_priority import Work, announce_work
+from fallowmere.work_priority import POLL_SECONDS, Work, announce_work, is_announced
 
 # A bank without a notice for this long frees its expanded tables and its idle heap.
 VIEW_RELEASE_SECONDS = 5.0
@@ -45,6 +45,8 @@ MAX_FAULT_COUNT = 3
 # A slow bank usually ends within this time after its round, and then stays in the run.
 CANCELLATION_GRACE_SECONDS = 10.0
 _COMPUTATION_POLL_SECONDS = 0.5
+# A computation waits for first exports for at most this share of `rounds.timeout_seconds`.
+MAX_EXPORT_WAIT_SHARE = 1 / 8
 # These only mean that the round goes on without the bank.
 _ROUTINE_REFUSALS = frozenset(
     {Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT, Reason.REJECTED}
@@ -166,7 +168,7 @@ class Worker:
             return
         with suppress(FallowmereError, OSError):  # A round that meets the same error reports it.
             await asyncio.to_thread(trainer.prepare_rounds, view, progress.private_state)
-            if not self._has_reduced_work:
+            if not (self._has_reduced_work or is_announced(Work.FIRST_EXPORT)):
                 started_at, latest = time.monotonic(), progress.pending or progress
                 await asyncio.to_thread(trainer.prepare_batches, view, latest.private_state)
                 self._preparation_seconds = max(self._preparation_seconds, time.monotonic() - started_at)
@@ -310,6 +312,9 @@ class Worker:
         round_number, attempt = base.round + 1, assignment.attempt
         work_share = self._work_shares.get_work_share(assignment.max_seconds)
         await evaluate_failpoint(ClientPhase.COMPUTE, round_number)
+        if not await self._wait_for_first_exports(channel, round_number):
+            self._log_event("assignment_declined", round=round_number, cause="round_committed", seconds=0.0)
+            return None
         started_at, view = time.monotonic(), self._views.get_view()
         self._check_category_key(view, base)
         # Round 1 only fits the scaling.
@@ -347,6 +352,14 @@ class Worker:
             retain_payload(self.run.directory, pending)
         self._progress_file.write_progress(self.progress)
         return pending
+
+    async def _wait_for_first_exports(self, channel: Channel, round_number: int) -> bool:
+        """Leave the cores to banks that cannot score yet, and return False if the round ends meanwhile."""
+        deadline = time.monotonic() + MAX_EXPORT_WAIT_SHARE * self._policy.timeout_seconds
+        while is_announced(Work.FIRST_EXPORT) and time.monotonic() < deadline:
+            if await channel.wait_for_cancellation(self.run.id, round_number, POLL_SECONDS):
+                return False
+        return True
 
     async def _wait_for_computation(
         self, channel: Channel, computation: asyncio.Future[Any], round_number: int, attempt: int

@@ -32,6 +32,9 @@ from fallowmere.training.warmup import compile_kernels, load_model_kernels
 from fallowmere.transport.identity import Role
 from fallowmere.work_priority import PRIORITY_LOCK_FILE_NAME, priority_lock_path
 
+# One export can compute while the other waits for the disk.
+EXPORTS_PER_CORE = 2
+
 
 def run_task(directory: RunDirectory, encoded_task: bytes) -> None:
     """Run a `PrepareTask` or a `NodeTask`; raise unless it finishes."""
@@ -97,14 +100,14 @@ async def _run_node(directory: RunDirectory, task: NodeTask) -> None:
     elif task.role is Role.AGGREGATOR:
         await run_aggregator(node)
     elif task.follows_runs:
-        await follow_runs(node, _get_scoring_lock_path(directory, task))
+        await follow_runs(node, _get_scoring_lock_path(directory, task, EXPORTS_PER_CORE))
     else:
         await run_client(node, waits_for_resume=False)
 
 
-def _get_scoring_lock_path(directory: RunDirectory, task: NodeTask) -> Path:
+def _get_scoring_lock_path(directory: RunDirectory, task: NodeTask, locks_per_core: int = 1) -> Path:
     directory.scoring_locks_directory.mkdir(exist_ok=True)
-    return directory.scoring_locks_directory / str(task.index % count_cores())
+    return directory.scoring_locks_directory / str(task.index % (locks_per_core * count_cores()))
 
 
 async def _handle_failpoint(

@@ -27,7 +27,7 @@ from fallowmere.data.indexing.index_loader import IndexLoader
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
-from fallowmere.memory import tune_client_memory
+from fallowmere.memory import trim_heap, tune_client_memory
 from fallowmere.work_priority import (
     RoundPauser,
     Work,
@@ -295,6 +295,8 @@ def _yield_cores(work: Work, timeout_seconds: float) -> Iterator[None]:
     ):
         check_interruption()
         yield
+        # The next build gets these pages. On a virtual machine, the first use of other ones costs far more.
+        trim_heap()
 
 
 def _exit_with_parent() -> None:
