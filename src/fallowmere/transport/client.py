@@ -26,6 +26,7 @@ from fallowmere.transport.wire import (
     VERSION_HEADER,
     Refusal,
     limit_write_stall,
+    widen_receive_window,
 )
 
 DEFAULT_TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=60.0)
@@ -87,7 +88,7 @@ def create_session(
             connection = SendMeteredSocket(*address[:3], on_bytes_sent, on_receive)
         # The kernel would repeat an unanswered SYN at ever longer intervals, and find a restarted host late.
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 1)
-        return limit_write_stall(connection)
+        return limit_write_stall(widen_receive_window(connection))
 
     proxy_url = None if proxy is None else parse_proxy(proxy)
     connector = _Connector(

@@ -24,7 +24,7 @@ from fallowmere.transport.routes import HELLO_PATH
 from fallowmere.transport.tls import create_server_context
 from fallowmere.transport.tls_transport import SHUTDOWN_TIMEOUT_SECONDS
 from fallowmere.transport.transfer_queue import TransferQueue
-from fallowmere.transport.wire import IDLE_TIMEOUT_SECONDS, WRITE_CHUNK_BYTES
+from fallowmere.transport.wire import IDLE_TIMEOUT_SECONDS, WRITE_CHUNK_BYTES, widen_receive_window
 
 LISTEN_BACKLOG = 4096
 BODY_STALL_SECONDS = 60.0
@@ -184,7 +184,7 @@ def _bind_socket(host: str, port: int) -> socket.socket:
     except OSError as error:
         raise FallowmereError(f"cannot listen on host {host}, port {port}: {error}") from error
     listening_socket.setblocking(False)
-    return listening_socket
+    return widen_receive_window(listening_socket)
 
 
 async def _cancel_task(task: asyncio.Task[None]) -> None:

@@ -16,6 +16,8 @@ IDLE_TIMEOUT_SECONDS = 600.0
 # One large write would be copied, encrypted and buffered whole, once for each connection.
 WRITE_CHUNK_BYTES = 256 * 1024
 WRITE_STALL_SECONDS = 60
+# A whole eager upload or a view's changes.
+INITIAL_WINDOW_BYTES = 1_000_000
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -23,6 +25,17 @@ class Refusal(msgspec.Struct, frozen=True):
 
     reason: Reason
     detail: str
+
+
+def widen_receive_window(connection: socket.socket) -> socket.socket:
+    """Have `connection`, which is not connected yet, or those that it accepts, offer `INITIAL_WINDOW_BYTES`.
+
+    Linux starts with 64 kB, which can cost a bank's first upload two round trips (journal/round-delivery.md).
+    A low-water mark enlarges the receive buffer for good. Unlike `SO_RCVBUF`, it leaves its autotuning on.
+    """
+    for byte_count in (INITIAL_WINDOW_BYTES, 1):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+    return connection
 
 
 def limit_write_stall(connection: socket.socket) -> socket.socket:
