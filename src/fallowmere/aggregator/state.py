@@ -36,8 +36,8 @@ QUERY_TIMEOUT_SECONDS = 2.0
 # Smaller payloads are added in the event loop. A thread would wait for the GIL after each of hundreds of
 # NumPy calls, which takes several times as long as the calls (journal/round-path.md).
 MAX_INLINE_PAYLOAD_BYTES = 200_000
-# A masked payload takes about 1 ms for each 150 kB.
-MAX_INLINE_MASKED_BYTES = 600_000
+# A masked payload takes about 1 ms for each 120 kB. This covers a large network's with its covariances.
+MAX_INLINE_MASKED_BYTES = 1_000_000
 # The checks of payloads of this size are prepared while the banks compute, once most views have left.
 MIN_PREPARED_PAYLOAD_BYTES = 50_000
 PREPARATION_DELAY_SECONDS = 0.05
