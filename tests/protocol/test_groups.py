@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -134,3 +135,15 @@ def test_default_cohort_merges_each_of_5000_banks_within_100_rounds():
     for round_number in range(1, 101):
         merged.update(planner.select_first_banks(round_number, lambda bank: True))
     assert merged == set(banks)
+
+
+def test_cohort_keeps_its_groups_and_staggered_tenures_while_the_banks_connect():
+    banks, rng = list_banks(600), random.Random(0)
+    selector = GroupSelector(rng, assign_groups((), banks, 12, rng))
+    cohorts, upcoming_counts = [], []
+    for connected_count in (60, 300, *(8 * [600])):
+        cohorts.append(set(selector.select_cohort(60, set(banks[:connected_count]).__contains__)))
+        upcoming_counts.append(len(selector.upcoming_banks))
+    assert cohorts[2].intersection(banks[:300]) <= cohorts[1]
+    assert all(len(later - earlier) <= 36 for earlier, later in pairwise(cohorts[2:]))
+    assert max(upcoming_counts) <= 72

@@ -292,3 +292,14 @@ def test_slow_banks_of_one_host_take_turns_if_there_are_other_hosts(host_count, 
         assert len(cohort) == expected_count and cohort == upcoming_banks
         selected_banks |= cohort
     assert selected_banks == set(slow_banks)
+
+
+def test_slow_first_rounds_do_not_lengthen_the_wait_for_a_straggler():
+    policy = replace(POLICY, bank_count=100, cohort_size=10)
+    planner, wait_seconds = CohortPlanner(policy, random.Random(0), ()), []
+    for quorum_seconds in (4.0, 2.0, 2.0, 0.8):
+        planner.quorum_durations.add_sample(quorum_seconds)
+        planner.observe_bank("straggler", 1.1)
+        planner.observe_round(["straggler"], ())
+        wait_seconds.append(planner.get_wait_seconds("straggler", 5))
+    assert wait_seconds[2:] == pytest.approx([1.2 * 1.1, 1.5 * 0.8])

@@ -197,6 +197,8 @@ class CohortPlanner:
         if not self._misses_often(bank):
             return 0.0
         allowance, limit_seconds = WORK_TIME_ALLOWANCE, self._ordinary_wait_seconds
+        if self._policy.has_spare_banks:
+            limit_seconds = ORDINARY_WAIT_FACTOR * self.quorum_durations.current_seconds
         if _is_extended_round(round_number) and (self.is_slow(bank) or bank in self._very_slow_banks):
             allowance = SLOW_WORK_TIME_ALLOWANCE
             limit_seconds = max(self._get_slow_wait_limit(), self._get_interval_wait_limit(round_number))

@@ -41,6 +41,13 @@ class RecentDurations:
         """Whether the median has its full number of samples."""
         return len(self._samples) == _RECENT_SAMPLE_COUNT
 
+    @property
+    def current_seconds(self) -> float:
+        """The median, but until that is settled at most the latest sample: the first ones are far longer."""
+        return (
+            self.median_seconds if self.is_settled else min([self.median_seconds, *list(self._samples)[-1:]])
+        )
+
     def add_sample(self, seconds: float) -> None:
         """Note that the step took `seconds`."""
         self._samples.append(seconds)

@@ -6,6 +6,7 @@ With groups it recovers only each group's (journal/masking.md).
 
 import math
 import random
+import statistics
 import zlib
 from collections.abc import Iterable, Mapping
 from functools import cache
@@ -110,6 +111,9 @@ class GroupSelector:
 
     def select_cohort(self, size: int, is_available: Predicate = lambda bank: True) -> list[str]:
         """Start the next round, and return the available banks of the groups that come closest to `size`."""
+        # While banks connect, the groups may have grown several times since the latest round.
+        sizes = [sum(map(is_available, self._groups[name])) for name in self._cohort_names]
+        self.mean_size = max(self.mean_size, statistics.fmean([*filter(None, sizes)] or [0]))
         group_count = max(round(size / self.mean_size), 1)
         self._cohort_names = self._selector.select_cohort(group_count, self._create_predicate(is_available))
         self._selected_banks = set()

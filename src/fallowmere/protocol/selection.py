@@ -13,6 +13,9 @@ TENURE_ROUND_COUNT = 5
 # A bank is listed as upcoming about this many rounds before it joins the cohort.
 LOOKAHEAD_ROUND_COUNT = 3
 
+# A cohort that shrinks by this factor keeps members of every remaining tenure.
+SHRINKING_RATIO = 1.4
+
 # Each bank that leaves the queue is the best of this many at its front.
 OPTION_COUNT = 16
 
@@ -69,11 +72,13 @@ class Selector:
         """Start the next round, and return its cohort: `size` available banks, or all if there are fewer."""
         self._round_index, self._size = self._round_index + 1, size
         members = sorted(self._cohort.items(), key=lambda member: -member[1])
-        self._cohort = {}
-        for bank, last_index in members:
-            if last_index >= self._round_index and len(self._cohort) < size and is_available(bank):
-                self._cohort[bank] = last_index
-            else:
+        retained = [item for item in members if item[1] >= self._round_index and is_available(item[0])]
+        if len(retained) >= SHRINKING_RATIO * size:
+            # Those with the longest tenures would all leave in the same round.
+            retained = [retained[index * len(retained) // size] for index in range(size)]
+        self._cohort = dict(retained[:size])
+        for bank, _ in members:
+            if bank not in self._cohort:
                 self._enqueue_bank(bank)
         joined_count = len(self.extend_cohort(size - len(self._cohort), is_available))
         # Of six groups, 1.2 join in a round. Rounding that up would send views to a whole cohort in vain.
