@@ -33,6 +33,6 @@ fraud each outweighed it. Their losses now have the square of their factor in tr
 With updates at the norm limit, it then leaves 16 small banks an average precision of 0.13 after 30 rounds, instead of 0.18.
 
 **Open.** Plain uploads do not carry the count, because an aggregator could average its factor out. The clipped gain cannot tell the trees' weights apart, so the prior sets 0.34 where 0.55 was 14% better in one run.
-On loaded processes, one of five runs still discarded the trees. The cause was not recorded. If the large bank misses that one round, the others have too few held-out frauds, which would have this effect.
+On loaded processes, one of five runs still discarded the trees, [because the large bank missed that round](mixture-misses-large-bank.md).
 
 **Tests.** `tests/stages/test_uneven_banks.py`, `test_masked_census_counts_at_least_half_of_the_sum`.

@@ -190,6 +190,36 @@ def test_evaluation_awaits_a_slow_bank_unless_there_are_spare_banks(bank_count, 
     assert (planner.get_wait_seconds("c", 4) >= 6 * 0.4) == is_awaited
 
 
+def create_boosting_planner(work_seconds):
+    """Return the planner of a mixture round, after fast rounds that `c` missed with these `work_seconds`."""
+    planner = CohortPlanner(replace(POLICY, bank_count=3, timeout_seconds=120), random.Random(0), "abc")
+    planner.quorum_durations.add_sample(0.02)
+    for seconds in work_seconds:
+        planner.observe_bank("c", seconds)
+        planner.observe_round("abc", merged_banks="ab")
+    planner.model_count = 5
+    return planner
+
+
+@pytest.mark.parametrize(
+    "work_seconds", [(), (0.06, 0.07) * 3, (0.2, 0.3) * 3], ids=["fast", "slow", "very slow"]
+)
+def test_mixture_round_awaits_a_large_bank_however_short_the_earlier_rounds_were(work_seconds):
+    planner = create_boosting_planner(work_seconds)
+    assert not planner.find_replaced_banks(["c"], 2)
+    assert "c" in planner.select_first_banks(7, lambda bank: True)
+    assert planner.get_wait_seconds("c", 7) >= 10
+
+
+def test_evaluation_awaits_a_paused_bank_for_long_at_most_once():
+    assert create_boosting_planner([0.02] * 6).get_wait_seconds("c", 7) < 1
+    planner = create_boosting_planner([0.02])
+    planner.observe_round("abc", merged_banks="ab")
+    assert planner.get_wait_seconds("c", 3) < 1
+    planner.observe_bank("c", 2.0)
+    assert planner.get_wait_seconds("c", 3) >= 10
+
+
 def test_top_up_prefers_a_bank_that_may_have_a_payload():
     script = start_round("ab", "c")
     script.connect("defghijk", "right")

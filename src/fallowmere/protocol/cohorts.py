@@ -38,6 +38,9 @@ MAX_SLOW_BANKS_PER_HOST = 2
 # An evaluation has one round for each sum, and the slowest banks tend to have most of its evidence. Without
 # spare banks, it waits for all: this multiple of the typical time to the quorum, for each scored model.
 EVALUATION_WAIT_FACTOR = 4.5
+# Earlier rounds do not bound that work: a large bank weights the trees for 100 times as long as a round of
+# boosting takes. So a bank that answers its assignments gets at least this long for each model.
+MIN_MODEL_WAIT_SECONDS = 3.0
 
 
 class CohortPlanner:
@@ -69,6 +72,8 @@ class CohortPlanner:
         self._delivery_rate = 1.0
         self._work_seconds: dict[str, float] = {}
         self._missed_counts: Counter[str] = Counter()
+        # The missed rounds since a bank last ended an assignment. One that waited for all banks counts more.
+        self._unanswered_counts: Counter[str] = Counter()
         self._merged_banks: set[str] = set()
         # Ordered sets: the least recently selected bank comes first.
         self._slow_banks: dict[str, None] = {}
@@ -91,6 +96,8 @@ class CohortPlanner:
         """Note that `bank` is a candidate on `host`, and that its latest assignment took `work_seconds`."""
         self._selector.add_bank(bank)
         self._hosts[bank] = host
+        if work_seconds != self._work_seconds.get(bank):
+            self._unanswered_counts[bank] = 0
         self._work_seconds[bank] = work_seconds
         self._classify_bank(bank)
 
@@ -99,6 +106,8 @@ class CohortPlanner:
         ordinary_count = merged_count = 0
         self._merged_banks.update(filterfalse(self._is_slow_or_very_slow, merged_banks))
         for bank in dict.fromkeys(selected_banks):
+            count = self._unanswered_counts[bank] + (CHRONIC_MISS_COUNT if self._awaits_all_banks else 1)
+            self._unanswered_counts[bank] = 0 if bank in merged_banks else count
             if not self.is_slow(bank):
                 ordinary_count += 1
                 merged_count += bank in merged_banks
@@ -118,7 +127,11 @@ class CohortPlanner:
         A few that miss one round are usually done by its commit, and keep their tenure. Many are dropouts.
         """
         is_few = len(stragglers) <= math.ceil(MAX_RETAINED_STRAGGLER_RATIO * contributor_count)
-        return {bank for bank in stragglers if not is_few or self._missed_counts[bank] > 1}
+        return {
+            bank
+            for bank in filterfalse(self._is_evaluation_awaited, stragglers)
+            if not is_few or self._missed_counts[bank] > 1
+        }
 
     def select_first_banks(self, round_number: int, is_available: Predicate) -> list[str]:
         """Return the banks with which round `round_number` starts."""
@@ -191,9 +204,11 @@ class CohortPlanner:
 
     def get_wait_seconds(self, bank: str, round_number: int) -> float:
         """Return how long round `round_number` waits for `bank`, or 0 to leave that to the cutoff."""
-        if self._awaits_all_banks and bank not in self._very_slow_banks:
-            wait_seconds = EVALUATION_WAIT_FACTOR * self.model_count * self.quorum_durations.median_seconds
-            return min(wait_seconds, self._policy.timeout_seconds / 2)
+        is_awaited = self._is_evaluation_awaited(bank)
+        if is_awaited or (self._awaits_all_banks and bank not in self._very_slow_banks):
+            model_seconds = EVALUATION_WAIT_FACTOR * self.quorum_durations.median_seconds
+            model_seconds = max(model_seconds, MIN_MODEL_WAIT_SECONDS * is_awaited)
+            return min(self.model_count * model_seconds, self._policy.timeout_seconds / 2)
         if not self._misses_often(bank):
             return 0.0
         allowance, limit_seconds = WORK_TIME_ALLOWANCE, self._ordinary_wait_seconds
@@ -246,6 +261,14 @@ class CohortPlanner:
             return not host or host_counts[host] <= host_limit
 
         return list(islice(filter(fits_host, filter(is_available, self._slow_banks)), count))
+
+    def _is_evaluation_awaited(self, bank: str) -> bool:
+        """Return whether the round waits for all banks, and `bank` gets `MIN_MODEL_WAIT_SECONDS` in it."""
+        return (
+            self._awaits_all_banks
+            and self._unanswered_counts[bank] < CHRONIC_MISS_COUNT
+            and self._work_seconds.get(bank, 0.0) <= self.model_count * MIN_MODEL_WAIT_SECONDS
+        )
 
     def _is_slow_or_very_slow(self, bank: str) -> bool:
         return bank in self._slow_banks or bank in self._very_slow_banks
