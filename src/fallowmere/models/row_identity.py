@@ -14,6 +14,7 @@ from fallowmere.data.rows import Rows
 
 # Scaled values are rounded to this many steps for each unit, so that a file format does not change a key.
 _STEP_COUNT = 1024
+_BLOCK_ROW_COUNT = 8192  # The columns of a block stay in the processor's cache.
 
 
 def get_hashes(rows: Rows) -> NDArray[np.uint32]:
@@ -23,8 +24,13 @@ def get_hashes(rows: Rows) -> NDArray[np.uint32]:
 
 def compute_row_keys(rows: Rows) -> Keys:
     """Return a hash of each row's features."""
-    steps = np.rint(rows.numeric * np.float32(_STEP_COUNT)).astype(np.int64).astype(np.uint32)
-    return mix_columns(np.zeros(len(rows), np.uint64), np.hstack([steps, get_hashes(rows)]))
+    keys, hashes = np.zeros(len(rows), np.uint64), get_hashes(rows)
+    for start in range(0, len(rows), _BLOCK_ROW_COUNT):
+        block = slice(start, start + _BLOCK_ROW_COUNT)
+        steps = np.rint(np.multiply(rows.numeric[block].T, np.float32(_STEP_COUNT), order="C"))
+        keys[block] = mix_columns(keys[block], steps.astype(np.int64).astype(np.uint32).T)
+        keys[block] = mix_columns(keys[block], hashes[block])
+    return keys
 
 
 def add_row_keys(rows: Rows) -> Rows:

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fallowmere.trees.binning import Words, bin_numbers
+from fallowmere.trees.binning import bin_numbers
 from fallowmere.trees.kernels import Bins
 from fallowmere.trees.statistics import LOG_COUNT_OFFSET, EntityStatistics, History, Keys, create_pairs
 
@@ -24,14 +24,12 @@ class BinTable:
     unseen_bin: int
 
 
-def pack_entity_bins(statistics: EntityStatistics, hashes: Words) -> NDArray[Any]:
-    """Return the bytes of one table for each of `statistics.compute_columns`. `hashes` are the history's."""
-    pairs, bins = create_pairs(hashes, statistics.entity), bin_numbers(statistics.compute_columns(hashes))
-    tables = []
-    for index, (column, unseen_bin) in enumerate(_list_columns(statistics.entity, hashes.shape[1])):
-        is_seen = bins[:, index] != unseen_bin
-        keys, first_indices = np.unique(pairs[column, is_seen], return_index=True)
-        tables.append((keys.astype("<u8").tobytes(), bins[is_seen, index][first_indices].tobytes()))
+def pack_entity_bins(statistics: EntityStatistics) -> NDArray[Any]:
+    """Return the bytes of one table for each of `statistics.compute_columns`."""
+    columns, tables = _list_columns(statistics.entity, len(statistics.tables)), []
+    for (keys, values), (_, unseen_bin) in zip(statistics.list_columns_by_key(), columns, strict=True):
+        is_seen = (bins := bin_numbers(values)) != unseen_bin
+        tables.append((keys[is_seen].astype("<u8").tobytes(), bins[is_seen].tobytes()))
     return np.frombuffer(msgspec.msgpack.encode(tables), np.uint8)
 
 
@@ -53,11 +51,11 @@ def unpack_entity_bins(packed: NDArray[Any] | None, entity: int, column_count: i
 
 def pack_history_bins(statistics: EntityStatistics, history: History) -> NDArray[Any]:
     """Return the keys and the bins of the rows of `history` whose bins change without their burst."""
-    keys, indices = np.unique(history.keys, return_index=True)
+    keys, indices, copy_sums = history.copies
     bursts = [history.sum_bursts(pairs)[indices] for pairs in create_pairs(history.hashes, statistics.entity)]
     new_bins, bins = (
-        bin_numbers(statistics.compute_columns(history.hashes[indices], copies=copies))
-        for copies in (None, np.maximum(bursts, history.sum_copies(keys)))
+        bin_numbers(statistics.compute_history_columns(indices, copies))
+        for copies in (None, np.maximum(bursts, copy_sums))
     )
     is_changed = (bins != new_bins).any(axis=1)
     packed = keys[is_changed].astype("<u8").tobytes(), bins[is_changed].tobytes()

@@ -4,8 +4,10 @@ Few banks share a card, so no shared model can learn it. The trees can learn wha
 columns that mean the same at every bank. The values and their sums never leave the bank.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,14 +50,21 @@ class History:
         """The result of `assign_folds`."""
         return assign_folds(self.keys)
 
-    def sum_copies(self, keys: Keys) -> Floats:
-        """Return [row, 2]: the frauds and the weights that copies of the rows `keys` add to the sums."""
+    @cached_property
+    def copies(self) -> "Copies":
+        """The rows, grouped by `keys`."""
         distinct, indices, counts = np.unique(self.keys, return_inverse=True, return_counts=True)
         sums = np.column_stack([np.bincount(indices, values) for values in (self.frauds, self.weights)])
         sums[counts > MAX_COPY_COUNT] = 0
-        positions, is_found = find_keys(distinct, keys)
+        first_rows = np.full(len(distinct), len(indices))
+        np.minimum.at(first_rows, indices, np.arange(len(indices)))
+        return Copies(distinct, first_rows, sums.astype(np.float32))
+
+    def sum_copies(self, keys: Keys) -> Floats:
+        """Return [row, 2]: the frauds and the weights that copies of the rows `keys` add to the sums."""
+        positions, is_found = find_keys(self.copies.keys, keys)
         result = np.zeros((len(keys), 2), np.float32)
-        result[is_found] = sums[positions]
+        result[is_found] = self.copies.sums[positions]
         return result
 
     def sum_bursts(self, pairs: Keys) -> Floats:
@@ -77,6 +86,14 @@ class History:
         return result
 
 
+class Copies(NamedTuple):
+    """A history's ascending distinct keys, the first row with each, and each one's `History.sum_copies`."""
+
+    keys: Keys
+    first_rows: NDArray[np.intp]
+    sums: Floats
+
+
 def assign_folds(keys: Keys) -> Integers:
     """Return the fold of each row. The trees train on statistics that omit a row's fold, and so its label."""
     return (keys % np.uint64(FOLD_COUNT)).astype(np.int32)
@@ -92,26 +109,43 @@ def find_keys(ascending: Keys, keys: Keys) -> tuple[NDArray[np.intp], NDArray[np
 
 @dataclass(frozen=True, eq=False)
 class _Table:
-    """The ascending `keys`, and [key, fold, 2] frauds and rows outside each fold. The last key is unseen."""
+    """The sums of a history by key.
+
+    Attributes:
+        keys: Ascending. The last is unseen.
+        sums: [fold, key, 2] frauds and rows outside each fold, and then those that a new row gets.
+        indices: That in `keys` of each row of the history.
+    """
 
     keys: Keys
     sums: Floats
+    indices: Integers
 
     @classmethod
     def from_history(cls, keys: Keys, history: History) -> "_Table":
         distinct, indices = np.unique(keys, return_inverse=True)
-        cells, size = indices * FOLD_COUNT + history.folds, (len(distinct) + 1) * FOLD_COUNT
-        by_fold = np.stack([np.bincount(cells, values, size) for values in (history.frauds, history.weights)])
-        by_fold = by_fold.T.reshape(-1, FOLD_COUNT, 2)
-        others = by_fold.sum(axis=1, keepdims=True) - by_fold
-        # A new row gets the mean over the folds, which has the scale that the trees were trained on.
-        sums = np.concatenate([others, others.mean(axis=1, keepdims=True)], axis=1).clip(0)
-        return cls(np.append(distinct, np.iinfo(np.uint64).max), sums.astype(np.float32))
+        count = len(distinct) + 1
+        cells, sums = (
+            indices + count * history.folds.astype(np.intp),
+            np.empty((FOLD_COUNT + 1, count, 2), np.float32),
+        )
+        for index, values in enumerate((history.frauds, history.weights)):
+            by_fold = np.bincount(cells, values, FOLD_COUNT * count).reshape(FOLD_COUNT, count)
+            others = by_fold.sum(axis=0) - by_fold
+            # A new row gets the mean over the folds, which has the scale that the trees were trained on.
+            sums[:FOLD_COUNT, :, index], sums[FOLD_COUNT, :, index] = others, others.mean(axis=0)
+        distinct = np.append(distinct, np.iinfo(np.uint64).max)
+        return cls(distinct, sums.clip(0, out=sums), indices.astype(np.int32))
 
-    def get_sums(self, keys: Keys, folds: Integers | int) -> Floats:
-        indices = np.searchsorted(self.keys, keys)
-        sums: Floats = self.sums[np.where(self.keys[indices] == keys, indices, -1), folds]
-        return sums
+    def find_indices(self, keys: Keys) -> NDArray[np.intp]:
+        """Return the index of each of `keys`. Searching them in ascending order spares most cache misses."""
+        order, indices = np.argsort(keys), np.empty(len(keys), np.intp)
+        positions = np.searchsorted(self.keys, ascending := keys[order])
+        indices[order] = np.where(self.keys[positions] == ascending, positions, len(self.keys) - 1)
+        return indices
+
+    def get_sums(self, indices: NDArray[np.integer], folds: Integers | int) -> Floats:
+        return self.sums.reshape(-1, 2).take(indices + len(self.keys) * np.asarray(folds, np.intp), axis=0)
 
 
 @dataclass(frozen=True, eq=False)
@@ -138,22 +172,43 @@ class EntityStatistics:
         the result of `History.sum_copies` or one such array for each column, to get the columns of a new row.
         """
         pairs = zip(self.tables, create_pairs(hashes, self.entity), strict=True)
-        sums = [table.get_sums(keys, FOLD_COUNT if folds is None else folds) for table, keys in pairs]
+        return self._convert_sums([table.find_indices(keys) for table, keys in pairs], folds, copies)
+
+    def compute_history_columns(self, rows: NDArray[np.intp], copies: Floats | None = None) -> Floats:
+        """Return `compute_columns` without `folds` for the history's `rows`, which need no search."""
+        return self._convert_sums([table.indices[rows] for table in self.tables], None, copies)
+
+    def list_columns_by_key(self) -> list[tuple[Keys, Floats]]:
+        """Return for each of `compute_columns` the history's ascending pairs, and what a new row gets."""
+        sums = [table.sums[FOLD_COUNT, :-1] for table in self.tables]
+        keys = [table.keys[:-1] for table in (*self.tables, self.tables[self.entity])]
+        return list(zip(keys, self._list_columns(sums), strict=True))
+
+    def _convert_sums(
+        self, indices: Sequence[NDArray[np.integer]], folds: Integers | None, copies: Floats | None
+    ) -> Floats:
+        pairs = zip(self.tables, indices, strict=True)
+        sums = [table.get_sums(item, FOLD_COUNT if folds is None else folds) for table, item in pairs]
         if copies is not None:
             sums = list((np.array(sums) - np.float32(1 - 1 / FOLD_COUNT) * copies).clip(0))
+        return np.column_stack(self._list_columns(sums))
+
+    def _list_columns(self, sums: Sequence[Floats]) -> list[Floats]:
         ratios = [_compute_log_ratios(pair_sums, self.fraud_rate) for pair_sums in sums]
-        return np.column_stack([*ratios, np.log1p(sums[self.entity][:, 1]) - LOG_COUNT_OFFSET])
+        return [*ratios, np.log1p(sums[self.entity][:, 1]) - np.float32(LOG_COUNT_OFFSET)]
 
 
 def measure_entity_gains(history: History) -> Floats:
     """Return by how much each column's statistic raises one bank's out-of-fold Poisson log-likelihood."""
     fraud_rate, gains = _compute_fraud_rate(history), np.zeros(history.hashes.shape[1], np.float32)
-    for index, column in enumerate(history.hashes.T.astype(np.uint64)):
-        table = _Table.from_history(column, history)
-        counts = np.sort(table.sums[:, FOLD_COUNT, 1])
+    for index, column in enumerate(history.hashes.T):
+        if np.count_nonzero(np.diff(np.sort(column))) < MAX_CATEGORY_RANK:
+            continue  # All its values have a rank.
+        table = _Table.from_history(column.astype(np.uint64), history)
+        counts = np.sort(table.sums[FOLD_COUNT, :, 1])
         if counts[:-MAX_CATEGORY_RANK].sum() > _MIN_TAIL_SHARE * counts.sum():
             # The raw ratio is overconfident, because an entity's frauds come in bursts.
-            effects = _compute_log_ratios(table.get_sums(column, history.folds), fraud_rate) / 2
+            effects = _compute_log_ratios(table.get_sums(table.indices, history.folds), fraud_rate) / 2
             gains[index] = history.frauds @ effects - fraud_rate * history.weights @ np.expm1(effects)
     return gains
 

@@ -1,7 +1,7 @@
 """The shared trees' logits."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
 import numpy as np
@@ -93,6 +93,8 @@ class BankTrees:
     forest: Forest
     history: History | None
     statistics: EntityStatistics | None
+    # The latest rows of each kind, which the evaluation scores under every weight of the trees.
+    _scored_rows: dict[bool, tuple[Rows, Vector]] = field(default_factory=dict)
 
     @classmethod
     def from_block(cls, packed: Vector, create_history: Callable[[], History]) -> "BankTrees":
@@ -104,6 +106,11 @@ class BankTrees:
 
     def compute_logits(self, rows: Rows, is_training: bool) -> Vector:
         """Return the logits of `rows`. Their statistics omit their copies, or their fold if `is_training`."""
+        if (scored := self._scored_rows.get(is_training)) is None or scored[0] is not rows:
+            scored = self._scored_rows[is_training] = rows, self._score_rows(rows, is_training)
+        return scored[1]
+
+    def _score_rows(self, rows: Rows, is_training: bool) -> Vector:
         numbers = restore_nulls(rows)
         if self.statistics is not None and self.history is not None:
             keys = compute_row_keys(rows)
@@ -117,6 +124,6 @@ class BankTrees:
         if self.statistics is None or self.history is None:
             return {}
         return {
-            ENTITY_BINS: pack_entity_bins(self.statistics, self.history.hashes),
+            ENTITY_BINS: pack_entity_bins(self.statistics),
             HISTORY_BINS: pack_history_bins(self.statistics, self.history),
         }

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -107,7 +107,7 @@ def label_fitted_rows(
         miss_rates,
         weights,
         keys,
-        create_history,
+        cache(create_history),
         fit.disagreement,
     )
 
