@@ -11,7 +11,7 @@ from fallowmere.masking.layout import MaskedLayout
 from fallowmere.masking.masked_sum import add_encoded_uploads
 from fallowmere.masking.streams import KeyStream
 from fallowmere.stages import tree_schedule
-from fallowmere.stages.candidates import DELIVERED_FOREST, NEW_FOREST, has_array
+from fallowmere.stages.candidates import DELIVERED, DELIVERED_FOREST, NEW_FOREST, has_array
 from fallowmere.stages.interface import RunState
 from fallowmere.stages.masked_rounds import mask_layout
 from fallowmere.stages.states import GainTest, TreeState
@@ -86,6 +86,10 @@ def test_rounds_are_masked_and_replayed_with_changing_cohorts(start, simulator):
     assert count_trees(simulator) == 2 * (ROUND_COUNT - 9)
     assert not any(array.size for name, array in state.get_arrays().items() if name.startswith("trees/"))
     assert simulator.run_round(simulator.bank_ids[:3])["converged"]
+
+
+def test_banks_of_the_correction_do_not_download_the_network_again(start, simulator):
+    assert len(start[1][-1].view) < simulator.state.get_arrays()[DELIVERED].size / 2
 
 
 def test_histograms_fit_whatever_the_earlier_sums_were(simulator):

@@ -64,6 +64,7 @@ class ExtendingServer:
                 if isinstance(following, EvaluationState) and following.has_parent
                 else None
             )
-        if stage.has_parent or stage.steps[0] != "correction" or "correction" in stage.steps[1:]:
+        is_correcting = isinstance(following, EvaluationState) and "correction" in following.steps
+        if stage.has_parent or stage.steps[0] != "correction" or is_correcting:
             return None
         return replace(stage.training, evaluated_round=state.round + 1, is_further_cycle=True)

@@ -4,7 +4,8 @@ from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.problem import Arrays
 
 _REVISION = "stages/revision"
-_FIRST_REVISION, _CURRENT_REVISION = 1, 2
+_FIRST_REVISION, _CURRENT_REVISION = 1, 3
+_THIRD_REVISION = 3
 
 
 def create_revision_arrays() -> Arrays:
@@ -15,3 +16,8 @@ def create_revision_arrays() -> Arrays:
 def is_first_revision(arrays: Arrays) -> bool:
     """Return whether the state `arrays` belongs to a run that began with 8324d74 or earlier."""
     return get_scalar(arrays, _REVISION, _FIRST_REVISION) == _FIRST_REVISION
+
+
+def is_before_third_revision(arrays: Arrays) -> bool:
+    """Return whether the state `arrays` belongs to a run that began with 915eace or earlier."""
+    return get_scalar(arrays, _REVISION, _FIRST_REVISION) < _THIRD_REVISION

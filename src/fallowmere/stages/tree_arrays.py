@@ -15,6 +15,8 @@ from fallowmere.trees.server import ForestState, GrowingTree
 from fallowmere.trees.tree import Tree
 
 CATEGORY_RANKS, BIN_MASSES = "trees/category_ranks", "trees/bin_masses"
+# A view's DELIVERED. The correction's view has it under this name, so its banks do not download it again.
+NETWORK = "evaluation/candidate-0"
 GROWTH, QUERIES = "trees/growth", "trees/queries"
 CATEGORY_COUNTS, ENTITY_GAINS = "trees/category_counts", "trees/entity_gains"
 HESSIAN, HISTOGRAMS, GAIN_TERMS = "trees/hessian", "trees/histograms", "trees/gain_terms"

@@ -17,7 +17,7 @@ from fallowmere.models.fraud import FraudModel
 from fallowmere.models.fraud.tree_inputs import BinnedInputs, TreeInputs, bin_tree_inputs, create_tree_inputs
 from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import tree_arrays
-from fallowmere.stages.candidates import read_delivered_model
+from fallowmere.stages.candidates import DELIVERED, read_delivered_model
 from fallowmere.stages.interface import Bank, BankTask
 from fallowmere.stages.states import TreeState
 from fallowmere.stages.tree_arrays import (
@@ -28,6 +28,7 @@ from fallowmere.stages.tree_arrays import (
     GAIN_TERMS,
     HESSIAN,
     HISTOGRAMS,
+    NETWORK,
     QUERIES,
 )
 from fallowmere.trees.bank import BankState, advance_bank, compute_upload, initialize_bank
@@ -118,7 +119,8 @@ class TreeBank:
     def _get_inputs(self, bank: Bank, task: BankTask) -> TreeInputs:
         if self.cache.inputs is None:
             scaling = Scaling.from_arrays(task.scaling)
-            model = decrypt_model(read_delivered_model(task.arrays), scaling, bank.category_key)[0]
+            network = {DELIVERED: task.arrays[NETWORK]} if NETWORK in task.arrays else {}
+            model = decrypt_model(read_delivered_model(task.arrays | network), scaling, bank.category_key)[0]
             problem = self.model.create_problem(bank.open_data(scaling))
             point, context = self.algorithm.create_fit_inputs(model)
             bank_count = self.stage.gain_test.bank_count if self.stage.gain_test else 1

@@ -3,20 +3,22 @@
 import dataclasses
 import math
 from dataclasses import dataclass
+from typing import cast
 
 import numpy as np
 from msgspec.structs import replace
 
 from fallowmere.bilevel.default.census import LOG_FACTOR_DEVIATION, Census
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
+from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import Segment
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.protocol.settings import MAX_AUTOMATIC_ROUND_COUNT
-from fallowmere.stages.evaluation import EvaluationServer
+from fallowmere.stages.evaluation import EvaluationServer, complete_step
 from fallowmere.stages.interface import RunState, StageResult, StageView
 from fallowmere.stages.mixture import needs_new_forest
-from fallowmere.stages.revision import is_first_revision
-from fallowmere.stages.states import TREE_WEIGHTS, GainTest, TreeState
+from fallowmere.stages.revision import is_before_third_revision, is_first_revision
+from fallowmere.stages.states import TREE_WEIGHTS, EvaluationState, GainTest, TreeState
 from fallowmere.trees.gain_test import GainEstimate
 
 ROUNDS_PER_BUDGET_HOUR, MIN_ROUND_COUNT, MAX_ROUND_COUNT = 100, 30, 400
@@ -68,7 +70,10 @@ class TreeBudget:
 
 @dataclass(frozen=True)
 class TreePlanningServer:
-    """Implements `ServerStage`: the rounds of `evaluation`, whose last correction the trees follow."""
+    """Implements `ServerStage`: the rounds of `evaluation`, whose last correction the trees follow.
+
+    The run has no `rounds.count`, so it can omit a step.
+    """
 
     evaluation: EvaluationServer
     budget: TreeBudget
@@ -84,6 +89,9 @@ class TreePlanningServer:
     def merge_sum(self, state: RunState, total: UploadSum) -> StageResult:
         """Complete the evaluation's step, and insert the trees and their weighting if they are due."""
         result, stage = self.evaluation.merge_sum(state, total), self.evaluation.stage
+        if result.is_applied and _has_converged_correction(stage, state, result):
+            stage = replace(stage, steps=stage.steps[1:])
+            result = complete_step(stage, state, cast(Arrays, result.changes), result.metrics)
         step, *later_steps = stage.steps
         if not result.is_applied or step != "correction" or "correction" in later_steps:
             return result
@@ -125,6 +133,16 @@ class TreePlanningServer:
                 gain_test=GainTest(round(census.bank_count), max_round_count),
             )
         return dataclasses.replace(result, next_stage=trees)
+
+
+def _has_converged_correction(stage: EvaluationState, state: RunState, result: StageResult) -> bool:
+    """Return whether a second Newton step is next, which would repeat a first one that changed nothing."""
+    is_first_step = stage.steps[:2] == ("correction", "correction")
+    return (
+        is_first_step
+        and not result.metrics["evaluation_is_corrected"]
+        and not is_before_third_revision(state.arrays)
+    )
 
 
 def revise_rounds(stage: TreeState, estimate: GainEstimate) -> TreeState | None:

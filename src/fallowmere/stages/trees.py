@@ -30,6 +30,7 @@ from fallowmere.stages.candidates import CHANGE, DELIVERED, EMPTY, NEW_FOREST, h
 from fallowmere.stages.evaluation import complete_step
 from fallowmere.stages.interface import RunState, StageResult, StageView
 from fallowmere.stages.mixture import TREE_GAIN_METRICS, TREE_WEIGHT_METRIC, deliver_forest
+from fallowmere.stages.revision import is_before_third_revision
 from fallowmere.stages.states import TreeState
 from fallowmere.stages.tree_arrays import (
     BIN_MASSES,
@@ -40,6 +41,7 @@ from fallowmere.stages.tree_arrays import (
     GROWTH,
     HESSIAN,
     HISTOGRAMS,
+    NETWORK,
     QUERIES,
 )
 from fallowmere.stages.tree_schedule import revise_rounds
@@ -97,6 +99,8 @@ class TreeServer:
         """Return the network that labels the rows, and the trees so far. The algorithm's view stays."""
         names = DELIVERED, CHANGE, CATEGORY_RANKS, BIN_MASSES, QUERIES, *tree_arrays.list_blocks(state.arrays)
         arrays = {name: state.arrays[name] for name in names if has_array(state.arrays, name)}
+        if not is_before_third_revision(state.arrays):
+            arrays[NETWORK] = arrays.pop(DELIVERED)
         declarations = {name: Dense(array.size, UNCOMPRESSED_BITS) for name, array in arrays.items()}
         return StageView(
             self.algorithm.get_view(state.arrays) | arrays,
