@@ -29,10 +29,13 @@ impossible sum is ignored, the sum raises N to at most 8,000, and a bank with 10
 With the right count, the evaluation still discarded the trees on one of two seeds (0.19 instead of 0.28). The large bank's gain is clipped, and the noise of six banks with about one held-out
 fraud each outweighed it. Their losses now have the square of their factor in training, and four of four seeds keep the trees in the simulator, at 0.25 to 0.28.
 
+The large bank's gain was also clipped for each weight of the trees by itself, so all four were equal and the prior chose 0.34. A bank now scales its gains by one factor, so that the largest has the limit.
+On seeds 100 to 102 the weight is 0.47 to 0.49, and the large bank's average precision rose from 0.274, 0.269 and 0.282 to 0.295, 0.293 and 0.307. A weight of 0.6 would give 0.306, 0.300 and 0.314.
+With 4% fraud at all banks, it rose from 0.325 to 0.328 on one seed. Runs on loaded processes could also [close that round without the large bank](mixture-misses-large-bank.md).
+
 **Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. In a consortium with an N below 8,000, a hostile bank can claim to be the large one.
 With updates at the norm limit, it then leaves 16 small banks an average precision of 0.13 after 30 rounds, instead of 0.18.
 
-**Open.** Plain uploads do not carry the count, because an aggregator could average its factor out. The clipped gain cannot tell the trees' weights apart, so the prior sets 0.34 where 0.55 was 14% better in one run.
-On loaded processes, one of five runs still discarded the trees, [because the large bank missed that round](mixture-misses-large-bank.md).
+**Open.** Plain uploads do not carry the count, because an aggregator could average its factor out.
 
 **Tests.** `tests/stages/test_uneven_banks.py`, `test_masked_census_counts_at_least_half_of_the_sum`.

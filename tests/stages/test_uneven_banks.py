@@ -1,12 +1,15 @@
 """One bank has nearly all fraud labels of the consortium."""
 
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from fallowmere.bilevel.default.census import compute_size_factor
 from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.stages import paired_losses
+from fallowmere.stages.states import TREE_WEIGHTS
 from fallowmere.training.quality import compute_bank_quality
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -52,6 +55,16 @@ def test_small_banks_do_not_decide_on_the_trees(directory, monkeypatch):
     assert run_with_trees(directory, "local")[1][-1] == "mixture"
     assert factors[0] == 1
     assert max(factors[1:]) < 0.7
+
+
+def test_large_bank_whose_gains_exceed_the_limit_still_says_which_weight_is_best(directory, monkeypatch):
+    monkeypatch.setattr(paired_losses, "MAX_DIFFERENCE", 0.001)
+    with mock.patch.object(paired_losses, "report_losses", wraps=paired_losses.report_losses) as report:
+        run_with_trees(directory, "local")
+    upload = paired_losses.report_losses(*report.call_args_list[-len(BANK_IDS)].args)
+    differences = [upload[f"difference/{index}"][0] for index in range(len(TREE_WEIGHTS))]
+    assert min(differences) == pytest.approx(-0.001, rel=1e-3)
+    assert differences[1] < 1.1 * differences[0] < 0
 
 
 def test_all_banks_learn_what_the_large_one_knows(directory):

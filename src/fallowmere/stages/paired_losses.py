@@ -84,6 +84,17 @@ def report_losses(
     return upload
 
 
+def scale_to_largest_gain(reference: RowLosses, models: Sequence[RowLosses]) -> list[RowLosses]:
+    """Return `reference` and `models` times one factor, after which `report_losses` clips no gain.
+
+    Gains that are clipped one by one become equal, although they say which of `models` is best.
+    """
+    gains = [float(np.sum(reference.losses - model.losses, dtype=np.float64)) for model in models]
+    limit = MAX_DIFFERENCE * math.sqrt(reference.is_fraud.sum() + PRIOR_FRAUD_COUNT)
+    factor = limit / max(limit, *gains)
+    return [item._replace(losses=factor * item.losses) for item in (reference, *models)]
+
+
 def _estimate_variance(terms: NDArray[np.floating], is_fraud: NDArray[np.bool_]) -> float:
     # The number of rows with each label is fixed. With one such row, its mean is no estimate.
     return sum(
