@@ -13,6 +13,8 @@ from fallowmere.models.kernels.target import Target, detect_target
 TARGETS = {"exact": detect_target(True), "rounded": detect_target(False), "generic": Target("generic", "", 8)}
 if binding.get_host_cpu_features().get("avx2"):
     TARGETS["avx2"] = Target("haswell", "", 8)
+if binding.get_host_cpu_features().get("avx512bf16"):
+    TARGETS["bfloat16"] = detect_target(False)._replace(uses_bfloat16=True)
 
 
 @pytest.fixture(params=TARGETS)
@@ -27,14 +29,19 @@ def create_layers(rng, widths):
     ]
 
 
+def run_forward(target, layers, source, *arguments, **keywords):
+    kernels = DenseKernels(target)
+    return kernels.run_forward(kernels.pack_layers(layers), source, *arguments, **keywords)
+
+
 def assert_close(actual, expected, target):
     assert actual.shape == expected.shape
-    tolerance = 0.03 if target.uses_bfloat16 else 1e-5
+    tolerance = 0.03 if target.uses_bfloat16 else 3e-4 if target.estimates_roots else 1e-5
     assert np.linalg.norm(actual - expected) <= tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("row_count", [0, 1, 31, 32, 33, 200])
-@pytest.mark.parametrize("widths", [(140, 128, 128, 64), (7, 9, 3), (5, 41)])
+@pytest.mark.parametrize("row_count", [0, 1, 31, 32, 33, 200, 257])
+@pytest.mark.parametrize("widths", [(140, 128, 128, 64), (7, 9, 3), (5, 41), (200, 40, 184, 8)])
 def test_both_passes_match_numpy(target, widths, row_count):
     rng, kernels = np.random.default_rng(0), DenseKernels(target)
     layers = create_layers(rng, widths)
@@ -47,10 +54,10 @@ def test_both_passes_match_numpy(target, widths, row_count):
         values.append(sums * (1 + sums * roots) / 2)
         slopes.append((1 + sums * roots + sums * roots**3) / 2)
 
-    outputs, traces = kernels.run_forward(layers, kernels.pack(inputs, has_rows=True), 2)
+    outputs, trace = run_forward(target, layers, inputs, extra_count=2, has_trace=True)
     assert_close(outputs[:-2], values[-1], target)
     gradients = [np.full_like(layer, np.nan) for layer in layers]
-    input_gradient = kernels.run_backward(layers, traces, (vectors, factors), gradients, slice(2, 5))
+    input_gradient = kernels.run_backward(layers, trace, (vectors, factors), gradients, slice(2, 5))
     expected = vectors[:, :-2].T @ factors
     for depth in reversed(range(len(layers))):
         expected = expected * slopes[depth]
@@ -60,21 +67,28 @@ def test_both_passes_match_numpy(target, widths, row_count):
 
 
 def test_a_row_has_the_same_bits_in_any_batch_and_a_nan_stays_in_its_row(target):
-    rng, kernels = np.random.default_rng(0), DenseKernels(target)
+    rng = np.random.default_rng(0)
     layers, inputs = create_layers(rng, (20, 24, 10)), rng.standard_normal((20, 70), np.float32)
     inputs[0, 3] = np.nan
-    together = kernels.run_forward(layers, kernels.pack(inputs), 0)[0]
-    apart = [kernels.run_forward(layers, kernels.pack(row[:, None]), 0)[0] for row in inputs.T]
+    together = run_forward(target, layers, inputs)[0]
+    apart = [run_forward(target, layers, row[:, None])[0] for row in inputs.T]
     np.testing.assert_array_equal(together, np.hstack(apart))
     assert np.flatnonzero(np.isnan(together).any(axis=0)).tolist() == [3]
 
 
 def test_a_unit_map_selects_scales_and_clips(target):
-    kernels, source = DenseKernels(target), np.random.default_rng(0).standard_normal((3, 50), np.float32)
+    rng = np.random.default_rng(0)
+    source, layers = rng.standard_normal((3, 50), np.float32), create_layers(rng, (3, 9))
     unit_map = create_unit_map([2, 0, 2], [(1, 0, np.inf), (2, 1, 0.5), (-1, 0, 1)])
-    operands = kernels.pack(source, unit_map, has_rows=True), kernels.pack(np.eye(50), has_rows=True)
-    expected = np.array([source[2], (2 * source[0] + 1).clip(-0.5, 0.5), (-source[2]).clip(-1, 1)])
-    assert_close(kernels.multiply_rows(*operands)[:3, :50], expected, target)
+    inputs = np.array([source[2], (2 * source[0] + 1).clip(-0.5, 0.5), (-source[2]).clip(-1, 1)])
+    results = []
+    for arguments in ((source, unit_map), (inputs,)):
+        outputs, trace = run_forward(target, layers, *arguments, has_trace=True)
+        gradient = np.empty_like(layers[0])
+        DenseKernels(target).run_backward(layers, trace, (np.ones((3, 9)), source), [gradient], slice(0))
+        results.append((outputs, gradient))
+    for actual, expected in zip(*results, strict=True):
+        assert_close(actual, expected, target)
 
 
 def test_rounded_weights_keep_a_change_that_is_below_their_precision(target):
@@ -84,13 +98,15 @@ def test_rounded_weights_keep_a_change_that_is_below_their_precision(target):
 
 def test_mismatched_shapes_are_refused_before_a_kernel_reads_them(target):
     kernels, layers = DenseKernels(target), create_layers(np.random.default_rng(0), (20, 8))
-    with pytest.raises(ValueError, match="weights for 20 inputs"):
-        kernels.run_forward(layers, kernels.pack(np.ones((4, 5))), 0)
+    with pytest.raises(ValueError, match="padded inputs do not match 4 units"):
+        run_forward(target, layers, np.ones((4, 5)))
+    with pytest.raises(ValueError, match="weights for 20 inputs do not match 8 units"):
+        kernels.pack_layers(2 * layers)
     with pytest.raises(ValueError, match="reads unit 4"):
-        kernels.pack(np.ones((4, 5)), create_unit_map([4], [(1, 0, 1)]))
-    traces = kernels.run_forward(layers, kernels.pack(np.ones((20, 5)), has_rows=True), 0)[1]
+        run_forward(target, layers, np.ones((4, 5)), create_unit_map([4], [(1, 0, 1)]))
+    trace = run_forward(target, layers, np.ones((20, 5)), has_trace=True)[1]
     with pytest.raises(ValueError, match="forward pass of 5 rows"):
-        kernels.run_backward(layers, traces, (np.ones((1, 8)), np.ones((1, 99))), layers, slice(0))
+        kernels.run_backward(layers, trace, (np.ones((1, 8)), np.ones((1, 99))), layers, slice(0))
 
 
 def test_table_sums_match_bincount_and_refuse_an_index_outside_the_table():
@@ -113,12 +129,7 @@ def test_a_block_diagonal_layer_gives_the_outputs_of_its_blocks(target, inputs, 
     layer = np.zeros((2 * inputs + 1, 2 * outputs), np.float32)
     layer[:inputs, :outputs], layer[inputs:-1, outputs:] = (block[:-1] for block in blocks)
     layer[-1] = np.concatenate([block[-1] for block in blocks])
-    packed = kernels.pack_layer(layer)
-    assert packed.spans[0, 1] * target.pack_size <= inputs + 1
-    expected = [
-        kernels.run_forward([block], kernels.pack(part), 0)[0]
-        for block, part in zip(blocks, values, strict=True)
-    ]
-    assert_close(
-        kernels.run_forward([packed], kernels.pack(np.vstack(values)), 0)[0], np.vstack(expected), target
-    )
+    packed = kernels.pack_layers([layer])
+    assert packed.geometry.spans[0, 1] * target.pack_size <= inputs + 1
+    expected = [run_forward(target, [block], part)[0] for block, part in zip(blocks, values, strict=True)]
+    assert_close(kernels.run_forward(packed, np.vstack(values))[0], np.vstack(expected), target)

@@ -19,7 +19,7 @@ from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.linear import GroupedLinear, create_membership
 from fallowmere.models.fraud.network import Activations, Network
 from fallowmere.models.indices import Indices, compact_indices
-from fallowmere.models.kernels.dense import PackedLayer
+from fallowmere.models.kernels.dense import PackedLayers
 from fallowmere.models.kernels.table_sums import sum_by_index
 
 DENSE_HEAD_ROWS = 12  # The shared row and those of the most frequent segments. The others form a table.
@@ -133,7 +133,7 @@ class EncodedRows:
         center: Center | None = None,
         *,
         has_backward_pass: bool = False,
-        layers: list[PackedLayer] | None = None,
+        layers: PackedLayers | None = None,
     ) -> Outputs:
         """Run the network on `batch`. `point` has the first values of HEAD and, without `layers`, ENCODER."""
         network, indices = self._network, np.ascontiguousarray(self._embedding_indices[:, batch])

@@ -25,8 +25,8 @@ from fallowmere.models.dimensions import Dimensions
 from fallowmere.models.indices import Indices as Indices
 from fallowmere.models.kernels.dense import (
     DenseKernels,
-    LayerTrace,
-    PackedLayer,
+    PackedLayers,
+    Trace,
     UnitMap,
     create_unit_map,
     load_kernels,
@@ -48,7 +48,7 @@ class Activations(NamedTuple):
     features: Matrix  # The encoder's output and a row of ones.
     kernels: DenseKernels
     layers: list[Matrix]
-    traces: list[LayerTrace]
+    trace: Trace | None
 
 
 @dataclass(frozen=True)
@@ -178,13 +178,13 @@ class Network:
         """Return the head row of each row's segment. Row 0 is the shared one."""
         return (1 + rows.segment % self.dimensions.segment_rows).astype(np.intp)
 
-    def pack_layers(self, encoder: Vector, is_exact: bool = True) -> list[PackedLayer]:
+    def pack_layers(self, encoder: Vector, is_exact: bool = True) -> PackedLayers:
         """Return `encoder` in a form with which `run_forward`, given the same `is_exact`, has less to do."""
-        return list(map(load_kernels(is_exact).pack_layer, self.unpack_layers(encoder)))
+        return load_kernels(is_exact).pack_layers(self.unpack_layers(encoder))
 
     def run_forward(
         self,
-        encoder: Vector | list[PackedLayer],
+        encoder: Vector | PackedLayers,
         embedding: Vector,
         numeric: Matrix,
         embedding_indices: Indices,
@@ -198,26 +198,27 @@ class Network:
         """
         kernels, direct_count = load_kernels(is_exact), self.dimensions.direct_count
         layers = []
-        if not isinstance(encoder, list):
+        if not isinstance(encoder, PackedLayers):
             layers = self.unpack_layers(kernels.round_weights(encoder) if has_backward_pass else encoder)
+            encoder = kernels.pack_layers(layers)
         values = self._gather_values(embedding, numeric, embedding_indices)
-        inputs = kernels.pack(values, self._input_map, has_rows=has_backward_pass)
-        features, traces = kernels.run_forward(
-            encoder if isinstance(encoder, list) else layers, inputs, direct_count + 1
+        features, trace = kernels.run_forward(
+            encoder, values, self._input_map, direct_count + 1, has_backward_pass
         )
         np.multiply(values[:direct_count], DIRECT_SCALE, out=features[-1 - direct_count : -1])
         features[-1] = 1
-        return Activations(features, kernels, layers, traces)
+        return Activations(features, kernels, layers, trace)
 
     def run_backward(
         self, activations: Activations, vectors: Matrix, factors: Matrix
     ) -> tuple[Vector, Matrix]:
         """Return the encoder's and the embedded inputs' gradient. The features' is `vectors' factors`."""
         assert self.member_count == 1, "each member has its own backward pass"
+        assert activations.trace is not None, "run_forward needs has_backward_pass"
         gradient = np.empty(self.encoder_size, np.float32)
         return gradient, activations.kernels.run_backward(
             activations.layers,
-            activations.traces,
+            activations.trace,
             (vectors, factors),
             self.unpack_layers(gradient),
             self.embedded_inputs,

@@ -94,6 +94,10 @@ class Emitter:
         """Return a vector with `number` in every lane."""
         return self._wrap(_convert(number, self._floats))
 
+    def create_index(self, number: int) -> Value:
+        """Return `number` as an integer."""
+        return self._wrap(_convert(number, _INDEX))
+
     @contextmanager
     def loop(self, stop: Index, step: Index = 1, carried: list[Value] | None = None) -> Iterator[Value]:
         """Repeat the block for `range(0, stop, step)`. It assigns the next values to `carried`."""
@@ -166,6 +170,11 @@ class Emitter:
             arguments = vector.code, pointer, _convert(4, _WORD), mask.code
             self._call(f"masked.store.v{self._lanes}f32.p0", ir.VoidType(), *arguments)
 
+    def prefetch(self, array: Value, offset: Index) -> None:
+        """Begin to load the cache line of an element, which may be outside `array`."""
+        options = (_convert(option, _WORD) for option in (0, 3, 1))  # For reading, into all levels, data.
+        self._call("prefetch.p0", ir.VoidType(), self._locate(array, offset, _FLOAT), *options)
+
     def shuffle(self, first: Value, second: Value, lanes: Sequence[int]) -> Value:
         """Return these `lanes` of the concatenation of two vectors."""
         indices = ir.Constant(ir.VectorType(_WORD, len(lanes)), list(lanes))
@@ -177,8 +186,8 @@ class Emitter:
         return self._wrap(self._call(name, self._floats, first.code, second.code, addend.code))
 
     def invert_root(self, vector: Value) -> Value:
-        """Return `1 / sqrt(vector)`. With bfloat16, it has only 14 bits."""
-        if not self.target.uses_bfloat16:
+        """Return `1 / sqrt(vector)`. If the target `estimates_roots`, it has only 14 bits."""
+        if not self.target.estimates_roots:
             root = self._call(f"sqrt.v{self._lanes}f32", self._floats, vector.code)
             return self.create_constant(1) / self._wrap(root)
         arguments = vector.code, vector.code, _convert(-1, ir.IntType(self._lanes))

@@ -1,15 +1,19 @@
-"""The forward and backward passes of dense layers, with the activation function fused into the products.
+"""The forward and backward passes of dense layers, each in one kernel (journal/bank-computation.md).
 
 A plain matrix is float32 as [unit, row]. An operand is padded with zeros to whole blocks of units and whole
 tiles of rows. Each of its 32-bit lanes holds one float32, or two bfloat16 that a product adds up:
 
     by unit    [tile, pack of units, row of the tile]    for a product that sums over the units
     by row     [unit, pack of rows]                      for a product that sums over the rows
+    weights    [block of outputs, pack of inputs, output of the block]
+
+Operands exist for a few tiles at a time. Only the arguments of the activations are kept for all rows.
 """
 
 import math
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, lru_cache
+from itertools import accumulate, pairwise
 from typing import Literal, NamedTuple, TypeAlias, get_args
 
 import numpy as np
@@ -17,9 +21,16 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.models.kernels.loader import load_kernel
-from fallowmere.models.kernels.target import ALIGNMENT_PADDING, MAX_BLOCK_SIZE, Target, detect_target
+from fallowmere.models.kernels.target import (
+    ALIGNMENT_PADDING,
+    BACKWARD_ROW_COUNT,
+    MAX_BLOCK_SIZE,
+    Target,
+    detect_target,
+)
 
-_KernelName: TypeAlias = Literal["packing", "forward_layer", "backward_layer", "row_products"]
+_KernelName: TypeAlias = Literal["weight_packing", "forward_pass", "backward_pass"]
+_BACKWARD_OPERAND_COUNT = 5
 
 
 class UnitMap(NamedTuple):
@@ -36,32 +47,38 @@ class UnitMap(NamedTuple):
     coefficients: Matrix
 
 
-class Operand(NamedTuple):
-    """A matrix of `unit_count` units, padding included, in the layouts that its products need."""
+class _Geometry(NamedTuple):
+    """Where the kernels find a sequence of matrices, each of which reads the previous one's outputs.
 
-    unit_count: int
-    row_count: int
-    by_unit: Vector | None
-    by_row: Vector | None
+    Attributes:
+        widths: The padded number of inputs, and of each matrix's outputs. `width_array` has the same.
+        weight_starts, unit_starts: The first lane and the first output of each matrix, then their totals.
+        spans: For each block of outputs, the first pack of inputs that it reads, and their number.
+    """
+
+    widths: list[int]
+    width_array: NDArray[np.int64]
+    weight_starts: list[int]
+    unit_starts: list[int]
+    spans: NDArray[np.int64]
 
 
-class PackedLayer(NamedTuple):
-    """A layer of `width` units for `run_forward`. Its `biases` are padded."""
+class PackedLayers(NamedTuple):
+    """Layers for `run_forward`, of which the last has `width` outputs."""
 
-    input_count: int
+    geometry: _Geometry
     width: int
-    weights: Operand
+    weights: Vector
     biases: Vector
-    spans: NDArray[
-        np.int64
-    ]  # For each block of outputs, the first pack of inputs that it reads, and their number.
 
 
-class LayerTrace(NamedTuple):
-    """What a layer's backward pass needs: its inputs by row, and its activation's slopes by unit."""
+class Trace(NamedTuple):
+    """What a backward pass needs: the inputs, and the activations' `arguments` as [tile, unit, lane]."""
 
-    inputs: Operand
-    slopes: Vector
+    source: Matrix
+    unit_map: UnitMap
+    geometry: _Geometry
+    arguments: Vector
 
 
 def create_unit_map(units: Sequence[int], coefficients: Sequence[Sequence[float]]) -> UnitMap:
@@ -83,6 +100,23 @@ def _create_identity_map(count: int) -> UnitMap:
 @cache
 def _create_dither(size: int) -> NDArray[np.uint32]:
     return np.random.default_rng(0).integers(1 << 16, size=size, dtype=np.uint32)
+
+
+@lru_cache(maxsize=64)
+def _create_geometry(shapes: tuple[tuple[int, ...], ...], block_size: int, pack_size: int) -> _Geometry:
+    for (_, width), (input_count, _) in pairwise(shapes):
+        if width != input_count:
+            raise ValueError(f"weights for {input_count} inputs do not match {width} units")
+    widths = [count + -count % block_size for count in (shapes[0][0], *(width for _, width in shapes))]
+    sizes = [depth * width // pack_size for depth, width in pairwise(widths)]
+    spans = [(0, depth // pack_size) for depth, width in pairwise(widths) for _ in range(width // block_size)]
+    return _Geometry(
+        widths,
+        np.array(widths, np.int64),
+        list(accumulate(sizes, initial=0)),
+        list(accumulate(widths[1:], initial=0)),
+        np.array(spans, np.int64).reshape(-1, 2),
+    )
 
 
 def _allocate(size: int) -> Vector:
@@ -112,61 +146,60 @@ class DenseKernels:
         words &= np.uint32(0xFFFF0000)
         return np.asarray(words.view(np.float32))
 
-    def pack(self, source: Matrix, unit_map: UnitMap | None = None, has_rows: bool = False) -> Operand:
-        """Return the plain matrix `source`, or its image under `unit_map`, by unit and optionally by row."""
-        source = np.ascontiguousarray(source, np.float32)
-        if unit_map is None:
-            unit_map = _create_identity_map(len(source))
-        if unit_map.source_count > len(source):
-            raise ValueError(
-                f"unit_map reads unit {unit_map.source_count - 1} of a source with {len(source)} units"
-            )
-        operand = self._create_operand(self._pad_units(unit_map.unit_count), source.shape[1], True, has_rows)
-        self._get_kernel("packing")(
-            source, unit_map.units, unit_map.coefficients, *self._list_outputs(operand)
-        )
-        return operand
-
-    def pack_layer(self, layer: Matrix) -> PackedLayer:
-        """Return `layer` for any number of calls of `run_forward`."""
-        biases = np.zeros(self._pad_units(layer.shape[1]), np.float32)
-        biases[: layer.shape[1]] = layer[-1]
-        return PackedLayer(
-            len(layer) - 1, layer.shape[1], self.pack(layer[:-1]), biases, self._find_spans(layer[:-1])
-        )
+    def pack_layers(self, layers: Sequence[Matrix]) -> PackedLayers:
+        """Return `layers` for any number of calls of `run_forward`."""
+        geometry, weights = self._pack_weights([layer[:-1] for layer in layers])
+        biases = np.zeros(geometry.unit_starts[-1], np.float32)
+        for layer, start in zip(layers, geometry.unit_starts, strict=False):
+            biases[start : start + layer.shape[1]] = layer[-1]
+            # Only a layer with zeros in two corners can be block-diagonal.
+            if layer[:-1].size and not (layer[0, -1] or layer[-2, 0]):
+                spans, found = geometry.spans.copy(), self._find_spans(layer[:-1])
+                spans[start // self._target.block_size :][: len(found)] = found
+                geometry = geometry._replace(spans=spans)
+        return PackedLayers(geometry, layers[-1].shape[1], weights, biases)
 
     def run_forward(
-        self, layers: Sequence[Matrix | PackedLayer], inputs: Operand, extra_count: int
-    ) -> tuple[Matrix, list[LayerTrace]]:
-        """Return the last layer's output, followed by `extra_count` uninitialized units.
+        self,
+        layers: PackedLayers,
+        source: Matrix,
+        unit_map: UnitMap | None = None,
+        extra_count: int = 0,
+        has_trace: bool = False,
+    ) -> tuple[Matrix, Trace | None]:
+        """Return the last layer's output followed by `extra_count` uninitialized units, and the trace.
 
-        If `inputs` is also by row, the second result is for `run_backward`. Otherwise it is empty.
+        The inputs are the plain matrix `source`, or its image under `unit_map`.
         """
-        has_trace, row_count, traces = inputs.by_row is not None, inputs.row_count, []
-        packed_layers = [item if isinstance(item, PackedLayer) else self.pack_layer(item) for item in layers]
-        width = packed_layers[-1].width
-        plain = np.empty((max(width + extra_count, self._pad_units(width)), row_count), np.float32)
-        for depth, layer in enumerate(packed_layers, 1):
-            is_last, unit_count = depth == len(layers), len(layer.biases)
-            outputs = self._create_operand(unit_count, row_count, not is_last, has_trace and not is_last)
-            if has_trace:
-                slopes = _allocate(unit_count * self._get_stride(row_count))
-                traces.append(LayerTrace(inputs._replace(by_unit=None), slopes))
-            self._get_kernel("forward_layer")(
-                *self._list_factors(layer, inputs),
-                *self._list_outputs(outputs),
-                plain if is_last else None,
-                layer.biases,
-                layer.spans,
-                slopes if has_trace else None,
-            )
-            inputs = outputs
-        return plain[: width + extra_count], traces
+        geometry, target, trace = layers.geometry, self._target, None
+        source, unit_map = self._check_inputs(source, unit_map, geometry)
+        row_count, width = source.shape[1], layers.width + extra_count
+        plain = np.empty((max(width, geometry.widths[-1]), row_count), np.float32)
+        if has_trace:
+            size = geometry.unit_starts[-1] * self._pad_tile(row_count) // target.pack_size
+            trace = Trace(source, unit_map, geometry, _allocate(size))
+        scratch_stride = max(geometry.widths) * target.tile_lane_count
+        self._get_kernel("forward_pass")(
+            source,
+            unit_map.units,
+            unit_map.coefficients,
+            row_count,
+            len(geometry.widths) - 1,
+            geometry.width_array,
+            layers.weights,
+            layers.biases,
+            geometry.spans,
+            _allocate(2 * scratch_stride),
+            scratch_stride,
+            None if trace is None else trace.arguments,
+            plain,
+        )
+        return plain[:width], trace
 
     def run_backward(
         self,
         layers: Sequence[Matrix],
-        traces: Sequence[LayerTrace],
+        trace: Trace,
         output_gradient: tuple[Matrix, Matrix],
         layer_gradients: Sequence[Matrix],
         input_units: slice,
@@ -175,97 +208,87 @@ class DenseKernels:
 
         With `output_gradient = (vectors, factors)`, the gradient of the last output is `vectors' factors`.
         """
-        weights, gradient = output_gradient[0][:, : layers[-1].shape[1]], self.pack(output_gradient[1])
-        row_count, run_layer = gradient.row_count, self._get_kernel("backward_layer")
-        for layer, trace, result in reversed(list(zip(layers, traces, layer_gradients, strict=True))):
-            if trace.inputs.row_count != row_count or weights.shape[1] != layer.shape[1]:
-                raise ValueError(
-                    f"output_gradient does not match the forward pass of {trace.inputs.row_count} rows"
-                )
-            outputs = self._create_operand(self._pad_units(layer.shape[1]), row_count, True, True)
-            lane_sums = np.zeros((outputs.unit_count, self._target.lane_count), np.float32)
-            run_layer(
-                *self._list_factors(weights, gradient),
-                *self._list_outputs(outputs),
-                None,
-                lane_sums,
-                trace.slopes,
-            )
-            result[:-1] = self.multiply_rows(trace.inputs, outputs)[: len(layer) - 1, : layer.shape[1]]
-            result[-1] = lane_sums[: layer.shape[1]].sum(axis=1)
-            weights, gradient = layer[:-1].T, outputs
-        weights = weights[:, input_units]
-        outputs = self._create_operand(self._pad_units(weights.shape[1]), row_count, False, False)
-        plain = np.empty((outputs.unit_count, row_count), np.float32)
-        run_layer(*self._list_factors(weights, gradient), *self._list_outputs(outputs), plain, None, None)
-        return plain[: weights.shape[1]]
-
-    def multiply_rows(self, left: Operand, right: Operand) -> Matrix:
-        """Return `left right'` for two operands by row, with their padding units."""
-        product = np.empty((left.unit_count, right.unit_count), np.float32)
-        self._get_kernel("row_products")(
-            left.by_row,
-            left.unit_count,
-            right.by_row,
-            right.unit_count,
-            self._get_stride(left.row_count),
-            product,
+        matrices = [output_gradient[0][:, : layers[-1].shape[1]], *(layer[:-1].T for layer in layers[::-1])]
+        matrices[-1] = matrices[-1][:, input_units]
+        geometry, weights = self._pack_weights(matrices)
+        factors, factor_map = self._check_inputs(output_gradient[1], None, geometry)
+        widths, row_count = trace.geometry.widths, trace.source.shape[1]
+        if factors.shape[1] != row_count or geometry.widths[1:-1] != widths[:0:-1]:
+            raise ValueError(f"output_gradient does not match the forward pass of {row_count} rows")
+        shapes = [(1 + depth, self._pad_tile(width)) for depth, width in pairwise(widths)][::-1]
+        # The units beyond an operand's width are multiplied too, and must not be subnormal numbers.
+        scratch_stride = self._pad_tile(max(*geometry.widths, widths[0])) * BACKWARD_ROW_COUNT
+        scratch_stride //= self._target.pack_size
+        scratch, gradients = (
+            np.zeros(size + ALIGNMENT_PADDING, np.float32)
+            for size in (_BACKWARD_OPERAND_COUNT * scratch_stride, sum(map(math.prod, shapes)))
         )
-        return product
+        plain = np.empty((geometry.widths[-1], row_count), np.float32)
+        self._get_kernel("backward_pass")(
+            factors,
+            factor_map.units,
+            factor_map.coefficients,
+            trace.source,
+            trace.unit_map.units,
+            trace.unit_map.coefficients,
+            widths[0],
+            row_count,
+            len(layers),
+            geometry.width_array,
+            weights,
+            trace.arguments,
+            trace.geometry.unit_starts[-1],
+            scratch,
+            scratch_stride,
+            gradients,
+            plain,
+        )
+        start = -gradients.ctypes.data // gradients.itemsize % ALIGNMENT_PADDING
+        for result, shape in zip(layer_gradients[::-1], shapes, strict=True):
+            padded = gradients[start : (start := start + math.prod(shape))].reshape(shape)
+            result[-1], result[:-1] = padded[0, : result.shape[1]], padded[1 : len(result), : result.shape[1]]
+        return plain[: matrices[-1].shape[1]]
+
+    def _pack_weights(self, matrices: Sequence[Matrix]) -> tuple[_Geometry, Vector]:
+        target, pack_matrix = self._target, self._get_kernel("weight_packing")
+        geometry = _create_geometry(
+            tuple(matrix.shape for matrix in matrices), target.block_size, target.pack_size
+        )
+        # The kernel writes two blocks at a time, so it may overrun a matrix by one block.
+        weights = np.empty(geometry.weight_starts[-1] + max(geometry.widths) * target.block_size, np.float32)
+        for matrix, depth, start in zip(matrices, geometry.widths, geometry.weight_starts, strict=False):
+            pack_matrix(np.ascontiguousarray(matrix, np.float32), *matrix.shape, depth, weights, start)
+        return geometry, weights
+
+    def _check_inputs(
+        self, source: Matrix, unit_map: UnitMap | None, geometry: _Geometry
+    ) -> tuple[Matrix, UnitMap]:
+        """Return both as a kernel reads them."""
+        if unit_map is None:
+            unit_map = _create_identity_map(len(source))
+        if unit_map.source_count > len(source):
+            raise ValueError(
+                f"unit_map reads unit {unit_map.source_count - 1} of a source with {len(source)} units"
+            )
+        if not 0 <= geometry.widths[0] - unit_map.unit_count < self._target.block_size:
+            raise ValueError(
+                f"weights for {geometry.widths[0]} padded inputs do not match {unit_map.unit_count} units"
+            )
+        return np.ascontiguousarray(source, np.float32), unit_map
 
     def _find_spans(self, weights: Matrix) -> NDArray[np.int64]:
-        """Return `PackedLayer.spans`. Only a layer with zeros in two corners can be block-diagonal."""
-        size, block_size = self._target.pack_size, self._target.block_size
-        spans = np.zeros((self._pad_units(weights.shape[1]) // block_size, 2), np.int64)
-        spans[:, 1] = self._pad_units(len(weights)) // size
-        if weights.size and not (weights[0, -1] or weights[-1, 0]):
-            is_read = np.logical_or.reduceat(
-                np.ascontiguousarray(weights.T != 0), np.arange(0, weights.shape[1], block_size)
-            )
-            spans[:, 0] = is_read.argmax(axis=1) // size
-            spans[:, 1] = (len(weights) - 1 - is_read[:, ::-1].argmax(axis=1)) // size + 1 - spans[:, 0]
-        return spans
+        """Return `_Geometry.spans` without the packs of zeros at both ends."""
+        size, starts = self._target.pack_size, np.arange(0, weights.shape[1], self._target.block_size)
+        is_read = np.logical_or.reduceat(np.ascontiguousarray(weights.T != 0), starts)
+        first = is_read.argmax(axis=1) // size
+        last = (len(weights) - 1 - is_read[:, ::-1].argmax(axis=1)) // size
+        return np.column_stack([first, last + 1 - first])
 
     def _get_kernel(self, name: _KernelName) -> Callable[..., None]:
         return load_kernel("dense_code", name, self._target)
 
-    def _pad_units(self, count: int) -> int:
-        return count + -count % self._target.block_size
-
-    def _get_stride(self, row_count: int) -> int:
-        """Return the number of 32-bit lanes that hold one unit."""
-        return (row_count + -row_count % self._target.tile_size) // self._target.pack_size
-
-    def _create_operand(self, unit_count: int, row_count: int, has_units: bool, has_rows: bool) -> Operand:
-        size = unit_count * self._get_stride(row_count)
-        return Operand(
-            unit_count,
-            row_count,
-            _allocate(size) if has_units else None,
-            _allocate(size) if has_rows else None,
-        )
-
-    def _list_factors(
-        self, weights: Matrix | PackedLayer, inputs: Operand
-    ) -> tuple[Vector | int | None, ...]:
-        if isinstance(weights, PackedLayer):
-            input_count, packed = weights.input_count, weights.weights
-        else:
-            input_count, packed = len(weights), self.pack(weights)
-        if packed.unit_count != inputs.unit_count:
-            raise ValueError(
-                f"weights for {input_count} inputs do not match {inputs.unit_count} padded units"
-            )
-        return packed.by_unit, inputs.by_unit, inputs.unit_count
-
-    def _list_outputs(self, operand: Operand) -> tuple[Vector | int | None, ...]:
-        return (
-            operand.row_count,
-            operand.unit_count,
-            operand.by_unit,
-            operand.by_row,
-            self._get_stride(operand.row_count),
-        )
+    def _pad_tile(self, count: int) -> int:
+        return count + -count % self._target.tile_size
 
 
 def load_kernels(is_exact: bool) -> DenseKernels:

@@ -5,237 +5,350 @@ from contextlib import contextmanager
 from typing import NamedTuple, TypeAlias
 
 from fallowmere.models.kernels.compiler import AlignedArray, Array, Emitter, Value
+from fallowmere.models.kernels.target import BACKWARD_ROW_COUNT
 
-Block: TypeAlias = list[list[Value]]  # For some consecutive units, the two vectors of a tile's rows.
+Pair: TypeAlias = list[Value]  # The two vectors of a tile's rows, for one unit.
+Block: TypeAlias = list[Pair]  # Those of some consecutive units.
 
-PRODUCT_COLUMN_COUNT = 4
+
+class _Inputs(NamedTuple):
+    """A plain matrix and the arrays of a `UnitMap`."""
+
+    source: Value
+    source_units: Value
+    coefficients: Value
 
 
-class _Position(NamedTuple):
-    """The first row and the first unit of a block, in a matrix of this size."""
+class _Tile(NamedTuple):
+    """The first row of a tile, and the number of rows in its matrix."""
 
     row: Value
-    unit: Value
     row_count: Value
-    unit_count: Value
+
+    def list_masks(self, code: Emitter) -> list[Value]:
+        return [
+            code.create_mask(self.row_count - self.row - half * code.target.lane_count) for half in (0, 1)
+        ]
 
 
-@contextmanager
-def _loop_blocks(code: Emitter, row_count: Value, unit_count: Value, step: int) -> Iterator[_Position]:
-    with code.loop(row_count, code.target.tile_size) as row, code.loop(unit_count, step) as unit:
-        yield _Position(row, unit, row_count, unit_count)
+def _offset_array(array: Value, offset: Value) -> Value:
+    """Return the part of `array` from the element `offset` on."""
+    return array + offset * 4
 
 
-def _list_masks(code: Emitter, at: _Position) -> list[Value]:
-    return [code.create_mask(at.row_count - at.row - half * code.target.lane_count) for half in (0, 1)]
+def _load_inputs(code: Emitter, inputs: _Inputs, tile: _Tile, unit: Value, masks: Pair) -> Pair:
+    """Return `clip(scale * source[source_unit] + shift, -limit, limit)` with the coefficients of `unit`."""
+    start = code.load_index(inputs.source_units, unit) * tile.row_count + tile.row
+    scale, shift, limit = (code.broadcast(inputs.coefficients, unit * 3 + index) for index in range(3))
+    values = (code.load(inputs.source, start + half * code.target.lane_count, masks[half]) for half in (0, 1))
+    scaled = (code.multiply_add(vector, scale, shift) for vector in values)
+    return [vector.limit(">", limit).limit("<", limit * -1) for vector in scaled]
 
 
-def _locate_by_unit(code: Emitter, at: _Position) -> Value:
-    return (at.row * at.unit_count + at.unit * code.target.tile_size) / code.target.pack_size
+def _pack_inputs(code: Emitter, inputs: _Inputs, tile: _Tile, unit_count: Value, by_unit: Value) -> None:
+    masks, size = tile.list_masks(code), code.target.pack_size
+    with code.loop(unit_count, size) as unit:
+        block = [_load_inputs(code, inputs, tile, unit + index, masks) for index in range(size)]
+        _store_by_unit(code, block, by_unit, unit)
 
 
-def _store_by_unit(code: Emitter, block: Block, array: Value, at: _Position) -> None:
+def _store_by_unit(code: Emitter, block: Block, array: Value, unit: Value) -> None:
     size, lanes = code.target.pack_size, code.target.lane_count
-    with code.when(array):
-        start = _locate_by_unit(code, at)
-        for index in range(len(block) // size):
-            for half, vectors in enumerate(zip(*block[index * size : (index + 1) * size], strict=True)):
-                code.store(code.pack(vectors), array, start + (2 * index + half) * lanes)
+    start = unit * code.target.tile_lane_count
+    for index in range(len(block) // size):
+        for half, vectors in enumerate(zip(*block[index * size : (index + 1) * size], strict=True)):
+            code.store(code.pack(vectors), array, start + (2 * index + half) * lanes)
 
 
-def _load_by_unit(code: Emitter, array: Value, at: _Position) -> Block:
-    start, lanes, block = _locate_by_unit(code, at), code.target.lane_count, []
-    for index in range(code.target.block_size // code.target.pack_size):
-        halves = [code.unpack(code.load(array, start + (2 * index + half) * lanes)) for half in (0, 1)]
-        block += [list(vectors) for vectors in zip(*halves, strict=True)]
-    return block
+def _store_by_row(code: Emitter, pair: Pair, array: Value, offset: Value) -> None:
+    for half in range(0, 2, size := code.target.pack_size):
+        code.store(code.pack(pair[half : half + size]), array, offset + half * code.target.lane_count)
 
 
-def _store_by_row(code: Emitter, block: Block, array: Value, stride: Value, at: _Position) -> None:
-    size, lanes = code.target.pack_size, code.target.lane_count
-    with code.when(array):
-        start = at.unit * stride + at.row / size
-        for index, vectors in enumerate(block):
-            for half in range(0, 2, size):
-                code.store(
-                    code.pack(vectors[half : half + size]), array, start + stride * index + half * lanes
-                )
+def _load_by_row(code: Emitter, array: Value, offset: Value) -> Pair:
+    starts = range(0, code.target.tile_lane_count, code.target.lane_count)
+    return [vector for start in starts for vector in code.unpack(code.load(array, offset + start))]
 
 
-def _store_plain(code: Emitter, block: Block, array: Value, at: _Position) -> None:
-    with code.when(array):
-        masks, start = _list_masks(code, at), at.unit * at.row_count + at.row
-        for index, vectors in enumerate(block):
-            for half, (vector, mask) in enumerate(zip(vectors, masks, strict=True)):
-                code.store(vector, array, start + at.row_count * index + half * code.target.lane_count, mask)
+def _store_plain(code: Emitter, block: Block, array: Value, tile: _Tile, unit: Value) -> None:
+    masks, start = tile.list_masks(code), unit * tile.row_count + tile.row
+    for index, pair in enumerate(block):
+        for half, (vector, mask) in enumerate(zip(pair, masks, strict=True)):
+            code.store(vector, array, start + tile.row_count * index + half * code.target.lane_count, mask)
 
 
-def _multiply_block(
+def _add_block_products(
     code: Emitter,
-    weights: Value,
-    inputs: Value,
-    depth: Value,
-    at: _Position,
-    initial: Sequence[Value],
-    span: tuple[Value, Value] | None = None,
+    initial: Block,
+    pack_count: Value,
+    vectors: Value,
+    broadcast_factor: Callable[[Value, int], Value],
 ) -> Block:
-    """Return `initial` plus a block of `weights' inputs`. Both operands are by unit, with `depth` units.
-
-    `span` has the first pack of units whose weights are not all 0, and the number of packs from there on.
-    """
-    tile_size, pack_count = code.target.tile_size, depth / code.target.pack_size
-    column = at.unit % tile_size
-    weight_start, input_start = (at.unit - column) * pack_count + column, at.row * pack_count
-    if span is not None:
-        weight_start, input_start = (start + span[0] * tile_size for start in (weight_start, input_start))
-        pack_count = span[1]
-    sums = [value for value in initial for _ in (0, 1)]
-    with code.loop(pack_count * tile_size, tile_size, sums) as offset:
-        halves = [code.load(inputs, input_start + offset + half * code.target.lane_count) for half in (0, 1)]
+    """Return `initial` plus the products of `pack_count` pairs of `vectors` with a factor for each unit."""
+    sums, lanes = [vector for pair in initial for vector in pair], code.target.lane_count
+    with code.loop(pack_count, 1, sums) as pack:
+        halves = [code.load(vectors, pack * (2 * lanes) + half * lanes) for half in (0, 1)]
         for index in range(len(initial)):
-            weight = code.broadcast(weights, weight_start + offset + index)
+            factor = broadcast_factor(pack, index)
             for half, vector in enumerate(halves):
-                sums[2 * index + half] = code.add_products(vector, weight, sums[2 * index + half])
+                sums[2 * index + half] = code.add_products(vector, factor, sums[2 * index + half])
     return [sums[index : index + 2] for index in range(0, len(sums), 2)]
 
 
-def emit_packing(
+def _multiply_block(
+    code: Emitter, initial: Sequence[Value], pack_count: Value, weights: Value, by_unit: Value
+) -> Block:
+    """Return `initial` plus `weights' inputs` for one block of `weights` and one tile `by_unit`."""
+    return _add_block_products(
+        code,
+        [[value, value] for value in initial],
+        pack_count,
+        by_unit,
+        lambda pack, index: code.broadcast(weights, pack * code.target.block_size + index),
+    )
+
+
+def _compute_gate(code: Emitter, x: Value) -> tuple[Value, Value]:
+    """Return `a(x) / x` for `a(x) = x (1 + x / sqrt(1 + x^2)) / 2`, and `1 / sqrt(1 + x^2)`."""
+    half, root = code.create_constant(0.5), code.invert_root(code.multiply_add(x, x, code.create_constant(1)))
+    return code.multiply_add(x * root, half, half), root
+
+
+def emit_weight_packing(
+    code: Emitter, source: Array, input_count: Value, width: Value, depth: Value, weights: Array, start: Value
+) -> None:
+    """Write the [input_count, width] `source` from the element `start` on, padded to `depth` inputs."""
+    size, block_size, lanes = code.target.pack_size, code.target.block_size, code.target.lane_count
+    with code.loop(width, lanes) as unit, code.loop(depth, size) as first:
+        vectors = [
+            code.load(
+                source,
+                (first + index).limit(">", input_count - 1) * width + unit,
+                code.create_mask((first + index).compare("<", input_count).select(width - unit, 0)),
+            )
+            for index in range(size)
+        ]
+        packed = code.pack(vectors)
+        for column in range(0, lanes, block_size):
+            block = code.shuffle(packed, packed, range(column, column + block_size))
+            code.store(block, weights, start + ((unit + column) * depth + first * block_size) / size)
+
+
+def emit_forward_pass(
     code: Emitter,
     source: Array,
     source_units: Array,
     coefficients: Array,
     row_count: Value,
-    unit_count: Value,
-    by_unit: AlignedArray,
-    by_row: AlignedArray,
-    stride: Value,
-) -> None:
-    """Write `clip(scale * source[source_unit] + shift, -limit, limit)` with each unit's `coefficients`."""
-    with _loop_blocks(code, row_count, unit_count, code.target.pack_size) as at:
-        masks, block = _list_masks(code, at), []
-        for unit in (at.unit + index for index in range(code.target.pack_size)):
-            start = code.load_index(source_units, unit) * row_count + at.row
-            scale, shift, limit = (code.broadcast(coefficients, unit * 3 + index) for index in range(3))
-            values = (
-                code.load(source, start + half * code.target.lane_count, masks[half]) for half in (0, 1)
-            )
-            scaled = (code.multiply_add(vector, scale, shift) for vector in values)
-            block.append([vector.limit(">", limit).limit("<", limit * -1) for vector in scaled])
-        _store_by_unit(code, block, by_unit, at)
-        _store_by_row(code, block, by_row, stride, at)
-
-
-def emit_forward_layer(
-    code: Emitter,
-    weights: AlignedArray,
-    inputs: AlignedArray,
-    depth: Value,
-    row_count: Value,
-    unit_count: Value,
-    by_unit: AlignedArray,
-    by_row: AlignedArray,
-    stride: Value,
-    plain: Array,
+    layer_count: Value,
+    widths: Array,
+    weights: Array,
     biases: Array,
     spans: Array,
-    slopes: AlignedArray,
-) -> None:
-    """Write `a(weights' inputs + biases)` and the `slopes` of `a(x) = x (1 + x / sqrt(1 + x^2)) / 2`."""
-    one, half = code.create_constant(1), code.create_constant(0.5)
-
-    with _loop_blocks(code, row_count, unit_count, code.target.block_size) as at:
-        initial = [code.broadcast(biases, at.unit + index) for index in range(code.target.block_size)]
-        first, count = (
-            code.load_index(spans, at.unit / code.target.block_size * 2 + index) for index in (0, 1)
-        )
-        block = _multiply_block(code, weights, inputs, depth, at, initial, (first, count))
-        for index in range(0, len(block), code.target.pack_size):
-            # One pack at a time, so that the intermediate values fit in the registers.
-            part, part_at = block[index : index + code.target.pack_size], at._replace(unit=at.unit + index)
-            roots = [[code.invert_root(code.multiply_add(x, x, one)) for x in vectors] for vectors in part]
-            gates = _map_blocks(lambda x, root: code.multiply_add(x * root, half, half), part, roots)
-            outputs = _map_blocks(Value.__mul__, part, gates)
-            _store_by_unit(code, outputs, by_unit, part_at)
-            _store_by_row(code, outputs, by_row, stride, part_at)
-            _store_plain(code, outputs, plain, part_at)
-            with code.when(slopes):
-                derivatives = _map_blocks(
-                    lambda gate, root: code.multiply_add(gate - half, root * root, gate), gates, roots
-                )
-                _store_by_unit(code, derivatives, slopes, part_at)
-
-
-def emit_backward_layer(
-    code: Emitter,
-    weights: AlignedArray,
-    inputs: AlignedArray,
-    depth: Value,
-    row_count: Value,
-    unit_count: Value,
-    by_unit: AlignedArray,
-    by_row: AlignedArray,
-    stride: Value,
+    scratch: AlignedArray,
+    scratch_stride: Value,
+    trace: AlignedArray,
     plain: Array,
-    lane_sums: Array,
-    slopes: AlignedArray,
 ) -> None:
-    """Write `weights' inputs` to `plain`, or its product with `slopes`, which is added to `lane_sums`."""
-    with _loop_blocks(code, row_count, unit_count, code.target.block_size) as at:
-        initial = [code.create_constant(0)] * code.target.block_size
-        block = _multiply_block(code, weights, inputs, depth, at, initial)
-        _store_plain(code, block, plain, at)
-        with code.when(slopes):
-            block = _map_blocks(Value.__mul__, block, _load_by_unit(code, slopes, at))
-            _store_by_unit(code, block, by_unit, at)
-            _store_by_row(code, block, by_row, stride, at)
-            for index, (first, second) in enumerate(block):
-                offset = (at.unit + index) * code.target.lane_count
-                code.store(code.load(lane_sums, offset) + first + second, lane_sums, offset)
+    """Write the last layer's output to `plain`, and the arguments of all activations to `trace`, if any.
+
+    A tile passes through all layers, so its operands alternate between two parts of `scratch`.
+    """
+    target, inputs = code.target, _Inputs(source, source_units, coefficients)
+    trace_start = [code.create_index(0)]
+    with code.loop(row_count, target.tile_size, trace_start) as row:
+        tile, starts = _Tile(row, row_count), [code.create_index(0)] * 2
+        _pack_inputs(code, inputs, tile, code.load_index(widths, 0), scratch)
+        with code.loop(layer_count, 1, starts) as layer:
+            depth, width = (code.load_index(widths, layer + index) for index in (0, 1))
+            by_unit, outputs = (
+                _offset_array(scratch, ((layer + index) & 1) * scratch_stride) for index in (0, 1)
+            )
+            weight_start, unit_start = starts
+            with code.loop(width, target.block_size) as unit:
+                first, pack_count = (
+                    code.load_index(spans, (unit_start + unit) / target.block_size * 2 + index)
+                    for index in (0, 1)
+                )
+                block_start = weight_start + unit * depth / target.pack_size + first * target.block_size
+                block = _multiply_block(
+                    code,
+                    [code.broadcast(biases, unit_start + unit + index) for index in range(target.block_size)],
+                    pack_count,
+                    _offset_array(weights, block_start),
+                    _offset_array(by_unit, first * target.tile_size),
+                )
+                with code.when(trace):
+                    start = (trace_start[0] + unit_start + unit) * target.tile_lane_count
+                    for index, pair in enumerate(block):
+                        _store_by_row(code, pair, trace, start + index * target.tile_lane_count)
+                block = [[x * _compute_gate(code, x)[0] for x in pair] for pair in block]
+                _store_by_unit(code, block, outputs, unit)
+                with code.when((layer + 1) / layer_count):
+                    _store_plain(code, block, plain, tile, unit)
+            starts[:] = weight_start + depth * width / target.pack_size, unit_start + width
+        trace_start[0] += starts[1]
 
 
-def emit_row_products(
+class _Chunk(NamedTuple):
+    """The rows that pass backward through all layers together."""
+
+    row: Value
+    row_count: Value
+    total_row_count: Value
+
+    @contextmanager
+    def loop_tiles(self, code: Emitter) -> Iterator[tuple[_Tile, Value]]:
+        """Yield each tile, and its first lane in an operand by row."""
+        with code.loop(self.row_count, code.target.tile_size) as row:
+            yield _Tile(self.row + row, self.total_row_count), row / code.target.pack_size
+
+
+def emit_backward_pass(
     code: Emitter,
-    left: AlignedArray,
-    left_count: Value,
-    right: AlignedArray,
-    right_count: Value,
-    stride: Value,
-    product: Array,
+    factors: Array,
+    factor_units: Array,
+    factor_coefficients: Array,
+    source: Array,
+    source_units: Array,
+    coefficients: Array,
+    input_count: Value,
+    row_count: Value,
+    layer_count: Value,
+    widths: Array,
+    weights: Array,
+    trace: AlignedArray,
+    trace_unit_count: Value,
+    scratch: AlignedArray,
+    scratch_stride: Value,
+    gradients: AlignedArray,
+    plain: Array,
 ) -> None:
-    """Write the [left_count, right_count] `product` of two operands by row: `left right'`."""
-    lanes, width = code.target.lane_count, PRODUCT_COLUMN_COUNT
-    height = 3 if lanes == 8 else 4  # With 16 registers, 12 sums leave room for the operands.
-    with code.loop(left_count, height) as next_unit, code.loop(right_count, width) as second:
-        first = next_unit.limit(">", left_count - height)  # The last block may repeat some units.
-        sums = [code.create_constant(0)] * (height * width)
-        left_starts = [(first + index) * stride for index in range(height)]
-        right_starts = [(second + index) * stride for index in range(width)]
-        with code.loop(stride, lanes, sums) as offset:
-            lefts = [code.load(left, start + offset) for start in left_starts]
-            for column, start in enumerate(right_starts):
-                vector = code.load(right, start + offset)
-                for index in range(column, len(sums), width):
-                    sums[index] = code.add_products(lefts[index // width], vector, sums[index])
-        for index in range(height):
-            totals = _add_lanes(code, sums[index * width : (index + 1) * width])
-            code.store(totals, product, (first + index) * right_count + second)
+    """Add the gradient of each layer to `gradients`, the last layer first, and write the inputs' to `plain`.
+
+    `weights` has `layer_count + 1` matrices. The first maps `factors` to the gradient of the last output.
+    A layer's gradient has a row for the bias, then one for each input. Rows are padded to whole tiles.
+    """
+    target, stride = code.target, BACKWARD_ROW_COUNT // code.target.pack_size
+    activations, by_row, transposed = (_offset_array(scratch, scratch_stride * index) for index in (2, 3, 4))
+    with code.loop(row_count, BACKWARD_ROW_COUNT) as row:
+        chunk = _Chunk(row, (row_count - row).limit(">", BACKWARD_ROW_COUNT), row_count)
+        with chunk.loop_tiles(code) as (tile, lane):
+            inputs, depth = _Inputs(factors, factor_units, factor_coefficients), code.load_index(widths, 0)
+            _pack_inputs(code, inputs, tile, depth, _offset_array(scratch, lane * depth))
+        starts = [code.create_index(0), code.create_index(0), trace_unit_count]
+        with code.loop(layer_count + 1, 1, starts) as stage:
+            depth, width = (code.load_index(widths, stage + index) for index in (0, 1))
+            by_unit, outputs = (
+                _offset_array(scratch, ((stage + index) & 1) * scratch_stride) for index in (0, 1)
+            )
+            weight_start, gradient_start, trace_end = starts
+            is_last = stage / layer_count
+            with chunk.loop_tiles(code) as (tile, lane), code.loop(width, target.block_size) as unit:
+                trace_unit = tile.row / target.tile_size * trace_unit_count + trace_end - width + unit
+                arguments = _offset_array(trace, trace_unit * target.tile_lane_count)
+                for offset in range(0, target.block_size * target.tile_lane_count, 16):
+                    code.prefetch(arguments, offset)
+                block = _multiply_block(
+                    code,
+                    [code.create_constant(0)] * target.block_size,
+                    depth / target.pack_size,
+                    _offset_array(weights, weight_start + unit * depth / target.pack_size),
+                    _offset_array(by_unit, lane * depth),
+                )
+                with code.when(is_last):
+                    _store_plain(code, block, plain, tile, unit)
+                with code.when(is_last - 1):
+                    block = _apply_slopes(code, block, arguments, activations, unit * stride + lane)
+                    for index, pair in enumerate(block):
+                        _store_by_row(code, pair, by_row, (unit + index) * stride + lane)
+                    _store_by_unit(code, block, _offset_array(outputs, lane * width), unit)
+            with code.when(is_last), chunk.loop_tiles(code) as (tile, lane):
+                inputs, masks = _Inputs(source, source_units, coefficients), tile.list_masks(code)
+                with code.loop(input_count) as unit:
+                    pair = _load_inputs(code, inputs, tile, unit, masks)
+                    _store_by_row(code, pair, activations, unit * stride + lane)
+            height = is_last.compare("==", 0).select(width, input_count)
+            gradient = _offset_array(gradients, gradient_start)
+            with code.when(stage):
+                _add_weight_gradient(code, chunk, activations, height, transposed, depth, gradient)
+            gradient_start += stage.limit(">", 1) * height * _pad_tile(code, depth)
+            with code.when(is_last - 1):
+                biases = _offset_array(gradients, gradient_start)
+                _transpose_gradient(code, chunk, by_row, width, transposed, biases)
+            starts[:] = (
+                weight_start + depth * width / target.pack_size,
+                gradient_start + _pad_tile(code, width),
+                trace_end - width,
+            )
 
 
-def _add_lanes(code: Emitter, vectors: list[Value]) -> Value:
-    """Return a short vector with the total of each of `vectors`, whose number is a power of 2."""
-
-    def add_pairs(first: Value, second: Value, lane_count: int) -> Value:
-        even, odd = (code.shuffle(first, second, range(start, lane_count, 2)) for start in (0, 1))
-        return even + odd
-
-    count, lanes = len(vectors), code.target.lane_count
-    while len(vectors) > 1:
-        vectors = [add_pairs(*pair, 2 * lanes) for pair in zip(vectors[::2], vectors[1::2], strict=True)]
-    totals = vectors[0]
-    while lanes > count:
-        totals, lanes = add_pairs(totals, totals, lanes), lanes // 2
-    return totals
+def _pad_tile(code: Emitter, count: Value) -> Value:
+    return (count + (code.target.tile_size - 1)) & -code.target.tile_size
 
 
-def _map_blocks(function: Callable[[Value, Value], Value], first: Block, second: Block) -> Block:
-    return [list(map(function, *vectors)) for vectors in zip(first, second, strict=True)]
+def _apply_slopes(code: Emitter, block: Block, arguments: Value, activations: Value, start: Value) -> Block:
+    """Return `block` times the slopes at the traced `arguments`, and write their `activations` by row."""
+    products, stride = [], BACKWARD_ROW_COUNT // code.target.pack_size
+    for index, pair in enumerate(block):
+        values = _load_by_row(code, arguments, code.create_index(index * code.target.tile_lane_count))
+        gates, roots = zip(*(_compute_gate(code, x) for x in values), strict=True)
+        _store_by_row(code, list(map(Value.__mul__, values, gates)), activations, start + index * stride)
+        terms = zip(pair, gates, roots, strict=True)
+        products.append(
+            [vector * code.multiply_add(gate - 0.5, root * root, gate) for vector, gate, root in terms]
+        )
+    return products
+
+
+def _transpose_gradient(
+    code: Emitter, chunk: _Chunk, by_row: Value, width: Value, transposed: Value, biases: Value
+) -> None:
+    """Write the operand `by_row` as [tile of units, pack of rows, unit], and add its sums to `biases`."""
+    target, lanes = code.target, code.target.lane_count
+    stride, ones = (
+        BACKWARD_ROW_COUNT // target.pack_size,
+        code.pack([code.create_constant(1)] * target.pack_size),
+    )
+    orders = [[start + lane // 2 + lane % 2 * lanes for lane in range(lanes)] for start in (0, lanes // 2)]
+    lane_count = _pad_tile(code, chunk.row_count) / target.pack_size
+    with code.loop(width, lanes) as unit, code.loop(lane_count, lanes) as lane:
+        vectors = [code.load(by_row, (unit + index) * stride + lane) for index in range(lanes)]
+        for _ in range(lanes.bit_length() - 1):
+            pairs = zip(vectors[: lanes // 2], vectors[lanes // 2 :], strict=True)
+            vectors = [code.shuffle(*pair, order) for pair in pairs for order in orders]
+        column, total = unit % target.tile_size, code.load(biases, unit)
+        start = (unit - column) * stride + lane * target.tile_size + column
+        for index, vector in enumerate(vectors):
+            code.store(vector, transposed, start + index * target.tile_size)
+            total = code.add_products(vector, ones, total)
+        code.store(total, biases, unit)
+
+
+def _add_weight_gradient(
+    code: Emitter,
+    chunk: _Chunk,
+    activations: Value,
+    height: Value,
+    transposed: Value,
+    width: Value,
+    gradient: Value,
+) -> None:
+    """Add the product of `height` `activations` by row and `width` `transposed` units to `gradient`."""
+    target, stride = code.target, BACKWARD_ROW_COUNT // code.target.pack_size
+    pack_count, row_length = _pad_tile(code, chunk.row_count) / target.pack_size, _pad_tile(code, width)
+    with code.loop(width, target.tile_size) as column, code.loop(height, target.block_size) as unit:
+        offsets = [
+            [(unit + index) * row_length + column + half * target.lane_count for half in (0, 1)]
+            for index in range(target.block_size)
+        ]
+        block = _add_block_products(
+            code,
+            [[code.load(gradient, offset) for offset in pair] for pair in offsets],
+            pack_count,
+            _offset_array(transposed, column * stride),
+            lambda pack, index: code.broadcast(activations, unit * stride + pack + index * stride),
+        )
+        for pair, pair_offsets in zip(block, offsets, strict=True):
+            for vector, offset in zip(pair, pair_offsets, strict=True):
+                code.store(vector, gradient, offset)

@@ -4,6 +4,7 @@ from functools import cache
 from typing import NamedTuple
 
 MAX_BLOCK_SIZE = 8
+BACKWARD_ROW_COUNT = 128  # The operands of this many rows stay in the second-level cache.
 ALIGNMENT_PADDING = 16  # The 32-bit elements of a cache line.
 
 
@@ -14,6 +15,7 @@ class Target(NamedTuple):
     features: str
     lane_count: int
     uses_bfloat16: bool = False
+    estimates_roots: bool = False
 
     @property
     def pack_size(self) -> int:
@@ -24,6 +26,11 @@ class Target(NamedTuple):
     def tile_size(self) -> int:
         """The number of rows that are processed together: two vectors."""
         return 2 * self.lane_count
+
+    @property
+    def tile_lane_count(self) -> int:
+        """The number of 32-bit lanes that hold one unit of a tile."""
+        return self.tile_size // self.pack_size
 
     @property
     def block_size(self) -> int:
@@ -42,4 +49,7 @@ def detect_target(is_exact: bool) -> Target:
 
     processor, features = binding.get_host_cpu_name(), binding.get_host_cpu_features()
     uses_bfloat16 = not is_exact and features.get("avx512bf16", False) and features.get("sse4a", False)
-    return Target(processor, features.flatten(), 16 if features.get("avx512f") else 8, uses_bfloat16)
+    has_avx512 = features.get("avx512f", False)
+    return Target(
+        processor, features.flatten(), 16 if has_avx512 else 8, uses_bfloat16, has_avx512 and not is_exact
+    )
