@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from llvmlite import binding
 
-from fallowmere.models.kernels.dense import DenseKernels, create_unit_map
+from fallowmere.models.kernels.dense import DenseKernels, create_unit_map, run_forward
+from fallowmere.models.kernels.quantization import quantize_layers
 from fallowmere.models.kernels.table_sums import sum_by_index
 from fallowmere.models.kernels.target import Target, detect_target
 
@@ -29,9 +30,8 @@ def create_layers(rng, widths):
     ]
 
 
-def run_forward(target, layers, source, *arguments, **keywords):
-    kernels = DenseKernels(target)
-    return kernels.run_forward(kernels.pack_layers(layers), source, *arguments, **keywords)
+def run_layers(target, layers, source, unit_map=None, **keywords):
+    return run_forward(DenseKernels(target).pack_layers(layers, unit_map), source, **keywords)
 
 
 def assert_close(actual, expected, target):
@@ -54,7 +54,7 @@ def test_both_passes_match_numpy(target, widths, row_count):
         values.append(sums * (1 + sums * roots) / 2)
         slopes.append((1 + sums * roots + sums * roots**3) / 2)
 
-    outputs, trace = run_forward(target, layers, inputs, extra_count=2, has_trace=True)
+    outputs, trace = run_layers(target, layers, inputs, extra_count=2, has_trace=True)
     assert_close(outputs[:-2], values[-1], target)
     gradients = [np.full_like(layer, np.nan) for layer in layers]
     input_gradient = kernels.run_backward(layers, trace, (vectors, factors), gradients, slice(2, 5))
@@ -70,8 +70,8 @@ def test_a_row_has_the_same_bits_in_any_batch_and_a_nan_stays_in_its_row(target)
     rng = np.random.default_rng(0)
     layers, inputs = create_layers(rng, (20, 24, 10)), rng.standard_normal((20, 70), np.float32)
     inputs[0, 3] = np.nan
-    together = run_forward(target, layers, inputs)[0]
-    apart = [run_forward(target, layers, row[:, None])[0] for row in inputs.T]
+    together = run_layers(target, layers, inputs)[0]
+    apart = [run_layers(target, layers, row[:, None])[0] for row in inputs.T]
     np.testing.assert_array_equal(together, np.hstack(apart))
     assert np.flatnonzero(np.isnan(together).any(axis=0)).tolist() == [3]
 
@@ -83,7 +83,7 @@ def test_a_unit_map_selects_scales_and_clips(target):
     inputs = np.array([source[2], (2 * source[0] + 1).clip(-0.5, 0.5), (-source[2]).clip(-1, 1)])
     results = []
     for arguments in ((source, unit_map), (inputs,)):
-        outputs, trace = run_forward(target, layers, *arguments, has_trace=True)
+        outputs, trace = run_layers(target, layers, *arguments, has_trace=True)
         gradient = np.empty_like(layers[0])
         DenseKernels(target).run_backward(layers, trace, (np.ones((3, 9)), source), [gradient], slice(0))
         results.append((outputs, gradient))
@@ -98,13 +98,13 @@ def test_rounded_weights_keep_a_change_that_is_below_their_precision(target):
 
 def test_mismatched_shapes_are_refused_before_a_kernel_reads_them(target):
     kernels, layers = DenseKernels(target), create_layers(np.random.default_rng(0), (20, 8))
-    with pytest.raises(ValueError, match="padded inputs do not match 4 units"):
-        run_forward(target, layers, np.ones((4, 5)))
+    with pytest.raises(ValueError, match="reads unit 19 of a source with 4 units"):
+        run_layers(target, layers, np.ones((4, 5)))
     with pytest.raises(ValueError, match="weights for 20 inputs do not match 8 units"):
         kernels.pack_layers(2 * layers)
-    with pytest.raises(ValueError, match="reads unit 4"):
-        run_forward(target, layers, np.ones((4, 5)), create_unit_map([4], [(1, 0, 1)]))
-    trace = run_forward(target, layers, np.ones((20, 5)), has_trace=True)[1]
+    with pytest.raises(ValueError, match="weights for 20 inputs do not match 1 units"):
+        run_layers(target, layers, np.ones((4, 5)), create_unit_map([4], [(1, 0, 1)]))
+    trace = run_layers(target, layers, np.ones((20, 5)), has_trace=True)[1]
     with pytest.raises(ValueError, match="forward pass of 5 rows"):
         kernels.run_backward(layers, trace, (np.ones((1, 8)), np.ones((1, 99))), layers, slice(0))
 
@@ -131,5 +131,19 @@ def test_a_block_diagonal_layer_gives_the_outputs_of_its_blocks(target, inputs, 
     layer[-1] = np.concatenate([block[-1] for block in blocks])
     packed = kernels.pack_layers([layer])
     assert packed.geometry.spans[0, 1] * target.pack_size <= inputs + 1
-    expected = [run_forward(target, [block], part)[0] for block, part in zip(blocks, values, strict=True)]
-    assert_close(kernels.run_forward(packed, np.vstack(values))[0], np.vstack(expected), target)
+    expected = [run_layers(target, [block], part)[0] for block, part in zip(blocks, values, strict=True)]
+    assert_close(run_forward(packed, np.vstack(values))[0], np.vstack(expected), target)
+
+
+@pytest.mark.parametrize("has_int8", [True, False])
+@pytest.mark.parametrize("widths", [(140, 184, 128, 128, 64), (7, 9, 3)])
+def test_quantized_layers_approximate_the_exact_ones(monkeypatch, widths, has_int8):
+    if not has_int8:
+        monkeypatch.setattr("fallowmere.models.kernels.quantization.detect_int8_target", lambda: None)
+    rng = np.random.default_rng(0)
+    layers, source = create_layers(rng, widths), rng.standard_normal((widths[0] - 1, 1001), np.float32)
+    source[1], source[2], layers[0][:, 0] = 0, 5 * source[2] + 1, 0
+    unit_map = create_unit_map([*range(len(source)), 0], [(1, 0, np.inf)] * len(source) + [(2, 1, 0.5)])
+    actual = run_forward(quantize_layers(layers, unit_map, source[:, :300]), source)[0]
+    expected = run_layers(TARGETS["exact"], layers, source, unit_map)[0]
+    assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected - expected.mean(axis=1)[:, None])

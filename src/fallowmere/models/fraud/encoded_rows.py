@@ -24,6 +24,7 @@ from fallowmere.models.kernels.table_sums import sum_by_index
 
 DENSE_HEAD_ROWS = 12  # The shared row and those of the most frequent segments. The others form a table.
 MAX_SHARED_EFFECT = 1.0
+RANGE_ROW_COUNT = 512  # The rows from which `estimate_logits` takes the ranges of the activations.
 CHUNK_ROW_COUNT = 2048  # Activations of this many rows stay in the processor's cache.
 
 
@@ -125,6 +126,19 @@ class EncodedRows:
             outputs = self.run_forward(point, batch, layers=layers)
             results[0, start:end], results[1:, start:end] = outputs.logits, outputs.features
         return results[0], results[1:]
+
+    def estimate_logits(self, point: Arrays, coefficients: Vector) -> Vector:
+        """Return the logits plus `coefficients . features`, precisely enough to rank the rows."""
+        sample = slice(None, None, max(len(self.labels) // RANGE_ROW_COUNT, 1))
+        layers = self._network.quantize_layers(
+            point[ENCODER], self._embedding, self._numeric[sample], self._embedding_indices[:, sample]
+        )
+        head = point[HEAD].copy()
+        head[: len(coefficients)] += coefficients / self._network.head_scales[0]
+        chunks = list_chunks(len(self.labels))
+        return np.concatenate(
+            [self.run_forward({HEAD: head}, chunk, layers=layers).logits for chunk in chunks]
+        )
 
     def run_forward(
         self,

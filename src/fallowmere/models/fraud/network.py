@@ -30,7 +30,9 @@ from fallowmere.models.kernels.dense import (
     UnitMap,
     create_unit_map,
     load_kernels,
+    run_forward,
 )
+from fallowmere.models.kernels.quantization import quantize_layers
 from fallowmere.models.kernels.table_sums import sum_by_index
 
 FIRST_GAIN, LATER_GAIN, LARGE_LATER_GAIN = 1.5, 0.6, 1.0
@@ -179,8 +181,15 @@ class Network:
         return (1 + rows.segment % self.dimensions.segment_rows).astype(np.intp)
 
     def pack_layers(self, encoder: Vector, is_exact: bool = True) -> PackedLayers:
-        """Return `encoder` in a form with which `run_forward`, given the same `is_exact`, has less to do."""
-        return load_kernels(is_exact).pack_layers(self.unpack_layers(encoder))
+        """Return `encoder` in a form with which `run_forward` has less to do, and ignores its `is_exact`."""
+        return load_kernels(is_exact).pack_layers(self.unpack_layers(encoder), self._input_map)
+
+    def quantize_layers(
+        self, encoder: Vector, embedding: Vector, numeric: Matrix, embedding_indices: Indices
+    ) -> PackedLayers:
+        """Like `pack_layers`, for the fastest and least precise forward pass over rows like these."""
+        sample = self._gather_values(embedding, numeric, embedding_indices)
+        return quantize_layers(self.unpack_layers(encoder), self._input_map, sample)
 
     def run_forward(
         self,
@@ -200,11 +209,9 @@ class Network:
         layers = []
         if not isinstance(encoder, PackedLayers):
             layers = self.unpack_layers(kernels.round_weights(encoder) if has_backward_pass else encoder)
-            encoder = kernels.pack_layers(layers)
+            encoder = kernels.pack_layers(layers, self._input_map)
         values = self._gather_values(embedding, numeric, embedding_indices)
-        features, trace = kernels.run_forward(
-            encoder, values, self._input_map, direct_count + 1, has_backward_pass
-        )
+        features, trace = run_forward(encoder, values, direct_count + 1, has_backward_pass)
         np.multiply(values[:direct_count], DIRECT_SCALE, out=features[-1 - direct_count : -1])
         features[-1] = 1
         return Activations(features, kernels, layers, trace)

@@ -14,7 +14,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from fallowmere.bilevel.default.objective import RoundContext
-from fallowmere.bilevel.problem import ENCODER, HEAD, Arrays, Vector
+from fallowmere.bilevel.problem import HEAD, Arrays, Vector
 from fallowmere.data.bank import BankData
 from fallowmere.models.fraud.encoded_rows import EncodedRows, list_chunks
 from fallowmere.models.fraud.fit import FIT_ITERATIONS, fit_private
@@ -79,13 +79,7 @@ class ScoreSampler(NamedTuple):
         if len(records) <= UNSCORED_FACTOR * options.legitimate_rows:
             return candidates
         rows = EncodedRows(self.network, table.transform_records(records), self.context.tables)
-        coefficients, layers = (
-            self._get_coefficients(rng),
-            self.network.pack_layers(self.point[ENCODER], False),
-        )
-        outputs = (rows.run_forward(self.point, chunk, layers=layers) for chunk in list_chunks(len(records)))
-        logits = np.concatenate([item.logits + coefficients @ item.features[:-1] for item in outputs])
-        rates = compute_score_rates(logits)
+        rates = compute_score_rates(rows.estimate_logits(self.point, self._get_coefficients(rng)))
         return thin_sample(candidates, rates, KEPT_FACTOR * options.legitimate_rows, rng)
 
     def _get_coefficients(self, rng: np.random.Generator) -> Vector:

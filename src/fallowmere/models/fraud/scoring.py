@@ -33,7 +33,7 @@ class PreparedModel:
     """Unpacks the layers and the trees of `parameters`, which are full blocks, once. Threads may share it."""
 
     def __init__(self, network: Network, parameters: Arrays, is_exact: bool = True) -> None:
-        self._network, self._parameters, self._is_exact = network, parameters, is_exact
+        self._network, self._parameters = network, parameters
         self._layers = network.pack_layers(parameters[ENCODER], is_exact)
         head = parameters[HEAD].reshape(-1, network.head_width)
         self._heads = network.head_scales[0] * head[0] + network.head_scales[1] * head
@@ -55,11 +55,7 @@ class PreparedModel:
         logits = np.empty(len(rows), np.float32)
         for chunk in list_chunks(len(rows)):
             features = network.run_forward(
-                self._layers,
-                parameters[EMBEDDING],
-                rows.numeric[chunk],
-                indices[:, chunk],
-                is_exact=self._is_exact,
+                self._layers, parameters[EMBEDDING], rows.numeric[chunk], indices[:, chunk]
             ).features
             logits[chunk] = np.vecdot(features.T.copy(), self._heads.take(head_indices[chunk], axis=0))
         if self._trees is not None:

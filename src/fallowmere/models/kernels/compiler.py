@@ -80,7 +80,9 @@ AlignedArray: TypeAlias = Annotated[Value, 4 * ALIGNMENT_PADDING]
 def _convert(value: Value | float, kind: ir.Type) -> ir.Value:
     if isinstance(value, Value):
         return value.code
-    return ir.Constant(kind, [float(value)] * kind.count if isinstance(kind, ir.VectorType) else value)
+    if not isinstance(kind, ir.VectorType):
+        return ir.Constant(kind, value)
+    return ir.Constant(kind, [float(value) if kind.element == _FLOAT else value] * kind.count)
 
 
 class Emitter:
@@ -209,7 +211,9 @@ class Emitter:
         return series * self._wrap(self._builder.bitcast(power, self._floats))
 
     def pack(self, vectors: Sequence[Value]) -> Value:
-        """Return `target.pack_size` vectors as one: two as pairs of bfloat16, or one unchanged."""
+        """Return `target.pack_size` vectors as one: four as bytes, two as bfloat16, or one unchanged."""
+        if self.target.uses_int8:
+            return self._pack_bytes(vectors)
         if not self.target.uses_bfloat16:
             return vectors[0]
         kind = ir.VectorType(ir.IntType(16), 2 * self._lanes)
@@ -229,11 +233,40 @@ class Emitter:
         return [self._wrap(builder.bitcast(half, self._floats)) for half in (low, high)]
 
     def add_products(self, first: Value, second: Value, total: Value) -> Value:
-        """Return `total` plus, in each lane, the products of the values of two results of `pack`."""
+        """Return `total` plus, in each lane, the products of the values of two results of `pack`.
+
+        With `target.uses_int8`, `second` has signed bytes, and `total` and the result have the bits of int32.
+        """
+        if self.target.uses_int8:
+            words = (self._builder.bitcast(vector.code, self._words) for vector in (total, first, second))
+            sums = self._call("x86.avx512.vpdpbusd.512", self._words, *words)
+            return self._wrap(self._builder.bitcast(sums, self._floats))
         if not self.target.uses_bfloat16:
             return self.multiply_add(first, second, total)
         pairs = (self._builder.bitcast(packed.code, self._words) for packed in (first, second))
         return self._wrap(self._call("x86.avx512bf16.dpbf16ps.512", self._floats, total.code, *pairs))
+
+    def convert_integers(self, vector: Value) -> Value:
+        """Return the float32 values of a `vector` that has the bits of int32."""
+        return self._wrap(self._builder.sitofp(self._builder.bitcast(vector.code, self._words), self._floats))
+
+    def _pack_bytes(self, vectors: Sequence[Value]) -> Value:
+        """Return in each lane the unsigned bytes `128 + clip(round(vector), -128, 127)` of four `vectors`."""
+        options = _convert(0, self._words), _convert(-1, ir.IntType(self._lanes)), _convert(4, _WORD)
+        parts = [
+            self._call("x86.avx512.mask.cvtps2dq.512", self._words, item.code, *options) for item in vectors
+        ]
+        for name, bits in (("packssdw", 16), ("packsswb", 8)):
+            kind, pairs = (
+                ir.VectorType(ir.IntType(bits), 512 // bits),
+                zip(parts[::2], parts[1::2], strict=True),
+            )
+            parts = [self._call(f"x86.avx512.{name}.512", kind, *pair) for pair in pairs]
+        # Each group of 16 bytes now has four lanes of the first vector, then of the second, and so on.
+        order = [16 * (lane // 4) + 4 * index + lane % 4 for lane in range(self._lanes) for index in range(4)]
+        signed = self.shuffle(self._wrap(parts[0]), self._wrap(parts[0]), order)
+        unsigned = self._builder.xor(signed.code, ir.Constant(kind, [-128] * kind.count))
+        return self._wrap(self._builder.bitcast(unsigned, self._floats))
 
     def _wrap(self, code: ir.Value) -> Value:
         return Value(self._builder, code)

@@ -47,7 +47,7 @@ class UnitMap(NamedTuple):
     coefficients: Matrix
 
 
-class _Geometry(NamedTuple):
+class Geometry(NamedTuple):
     """Where the kernels find a sequence of matrices, each of which reads the previous one's outputs.
 
     Attributes:
@@ -64,12 +64,18 @@ class _Geometry(NamedTuple):
 
 
 class PackedLayers(NamedTuple):
-    """Layers for `run_forward`, of which the last has `width` outputs."""
+    """Layers in the form that `target` reads. The first reads `unit_map`, and the last has `width` outputs.
 
-    geometry: _Geometry
+    Only the layers of `fallowmere.models.kernels.quantization` have `scales`.
+    """
+
+    target: Target
+    geometry: Geometry
+    unit_map: UnitMap
     width: int
     weights: Vector
     biases: Vector
+    scales: Matrix | None = None
 
 
 class Trace(NamedTuple):
@@ -77,7 +83,7 @@ class Trace(NamedTuple):
 
     source: Matrix
     unit_map: UnitMap
-    geometry: _Geometry
+    geometry: Geometry
     arguments: Vector
 
 
@@ -103,14 +109,15 @@ def _create_dither(size: int) -> NDArray[np.uint32]:
 
 
 @lru_cache(maxsize=64)
-def _create_geometry(shapes: tuple[tuple[int, ...], ...], block_size: int, pack_size: int) -> _Geometry:
+def create_geometry(shapes: tuple[tuple[int, ...], ...], block_size: int, pack_size: int) -> Geometry:
+    """Return the geometry of matrices whose `shapes` are [inputs, outputs]. No caller may modify it."""
     for (_, width), (input_count, _) in pairwise(shapes):
         if width != input_count:
             raise ValueError(f"weights for {input_count} inputs do not match {width} units")
     widths = [count + -count % block_size for count in (shapes[0][0], *(width for _, width in shapes))]
     sizes = [depth * width // pack_size for depth, width in pairwise(widths)]
     spans = [(0, depth // pack_size) for depth, width in pairwise(widths) for _ in range(width // block_size)]
-    return _Geometry(
+    return Geometry(
         widths,
         np.array(widths, np.int64),
         list(accumulate(sizes, initial=0)),
@@ -146,8 +153,13 @@ class DenseKernels:
         words &= np.uint32(0xFFFF0000)
         return np.asarray(words.view(np.float32))
 
-    def pack_layers(self, layers: Sequence[Matrix]) -> PackedLayers:
-        """Return `layers` for any number of calls of `run_forward`."""
+    def pack_layers(self, layers: Sequence[Matrix], unit_map: UnitMap | None = None) -> PackedLayers:
+        """Return `layers`, whose inputs are by default the source's units, for any calls of `run_forward`."""
+        unit_map = unit_map or _create_identity_map(len(layers[0]) - 1)
+        if unit_map.unit_count != len(layers[0]) - 1:
+            raise ValueError(
+                f"weights for {len(layers[0]) - 1} inputs do not match {unit_map.unit_count} units"
+            )
         geometry, weights = self._pack_weights([layer[:-1] for layer in layers])
         biases = np.zeros(geometry.unit_starts[-1], np.float32)
         for layer, start in zip(layers, geometry.unit_starts, strict=False):
@@ -157,44 +169,7 @@ class DenseKernels:
                 spans, found = geometry.spans.copy(), self._find_spans(layer[:-1])
                 spans[start // self._target.block_size :][: len(found)] = found
                 geometry = geometry._replace(spans=spans)
-        return PackedLayers(geometry, layers[-1].shape[1], weights, biases)
-
-    def run_forward(
-        self,
-        layers: PackedLayers,
-        source: Matrix,
-        unit_map: UnitMap | None = None,
-        extra_count: int = 0,
-        has_trace: bool = False,
-    ) -> tuple[Matrix, Trace | None]:
-        """Return the last layer's output followed by `extra_count` uninitialized units, and the trace.
-
-        The inputs are the plain matrix `source`, or its image under `unit_map`.
-        """
-        geometry, target, trace = layers.geometry, self._target, None
-        source, unit_map = self._check_inputs(source, unit_map, geometry)
-        row_count, width = source.shape[1], layers.width + extra_count
-        plain = np.empty((max(width, geometry.widths[-1]), row_count), np.float32)
-        if has_trace:
-            size = geometry.unit_starts[-1] * self._pad_tile(row_count) // target.pack_size
-            trace = Trace(source, unit_map, geometry, _allocate(size))
-        scratch_stride = max(geometry.widths) * target.tile_lane_count
-        self._get_kernel("forward_pass")(
-            source,
-            unit_map.units,
-            unit_map.coefficients,
-            row_count,
-            len(geometry.widths) - 1,
-            geometry.width_array,
-            layers.weights,
-            layers.biases,
-            geometry.spans,
-            _allocate(2 * scratch_stride),
-            scratch_stride,
-            None if trace is None else trace.arguments,
-            plain,
-        )
-        return plain[:width], trace
+        return PackedLayers(self._target, geometry, unit_map, layers[-1].shape[1], weights, biases)
 
     def run_backward(
         self,
@@ -211,13 +186,14 @@ class DenseKernels:
         matrices = [output_gradient[0][:, : layers[-1].shape[1]], *(layer[:-1].T for layer in layers[::-1])]
         matrices[-1] = matrices[-1][:, input_units]
         geometry, weights = self._pack_weights(matrices)
-        factors, factor_map = self._check_inputs(output_gradient[1], None, geometry)
+        factor_map = _create_identity_map(len(matrices[0]))
+        factors = _check_source(output_gradient[1], factor_map)
         widths, row_count = trace.geometry.widths, trace.source.shape[1]
         if factors.shape[1] != row_count or geometry.widths[1:-1] != widths[:0:-1]:
             raise ValueError(f"output_gradient does not match the forward pass of {row_count} rows")
-        shapes = [(1 + depth, self._pad_tile(width)) for depth, width in pairwise(widths)][::-1]
+        shapes = [(1 + depth, self._target.pad_tile(width)) for depth, width in pairwise(widths)][::-1]
         # The units beyond an operand's width are multiplied too, and must not be subnormal numbers.
-        scratch_stride = self._pad_tile(max(*geometry.widths, widths[0])) * BACKWARD_ROW_COUNT
+        scratch_stride = self._target.pad_tile(max(*geometry.widths, widths[0])) * BACKWARD_ROW_COUNT
         scratch_stride //= self._target.pack_size
         scratch, gradients = (
             np.zeros(size + ALIGNMENT_PADDING, np.float32)
@@ -249,9 +225,9 @@ class DenseKernels:
             result[-1], result[:-1] = padded[0, : result.shape[1]], padded[1 : len(result), : result.shape[1]]
         return plain[: matrices[-1].shape[1]]
 
-    def _pack_weights(self, matrices: Sequence[Matrix]) -> tuple[_Geometry, Vector]:
+    def _pack_weights(self, matrices: Sequence[Matrix]) -> tuple[Geometry, Vector]:
         target, pack_matrix = self._target, self._get_kernel("weight_packing")
-        geometry = _create_geometry(
+        geometry = create_geometry(
             tuple(matrix.shape for matrix in matrices), target.block_size, target.pack_size
         )
         # The kernel writes two blocks at a time, so it may overrun a matrix by one block.
@@ -260,24 +236,8 @@ class DenseKernels:
             pack_matrix(np.ascontiguousarray(matrix, np.float32), *matrix.shape, depth, weights, start)
         return geometry, weights
 
-    def _check_inputs(
-        self, source: Matrix, unit_map: UnitMap | None, geometry: _Geometry
-    ) -> tuple[Matrix, UnitMap]:
-        """Return both as a kernel reads them."""
-        if unit_map is None:
-            unit_map = _create_identity_map(len(source))
-        if unit_map.source_count > len(source):
-            raise ValueError(
-                f"unit_map reads unit {unit_map.source_count - 1} of a source with {len(source)} units"
-            )
-        if not 0 <= geometry.widths[0] - unit_map.unit_count < self._target.block_size:
-            raise ValueError(
-                f"weights for {geometry.widths[0]} padded inputs do not match {unit_map.unit_count} units"
-            )
-        return np.ascontiguousarray(source, np.float32), unit_map
-
     def _find_spans(self, weights: Matrix) -> NDArray[np.int64]:
-        """Return `_Geometry.spans` without the packs of zeros at both ends."""
+        """Return `Geometry.spans` without the packs of zeros at both ends."""
         size, starts = self._target.pack_size, np.arange(0, weights.shape[1], self._target.block_size)
         is_read = np.logical_or.reduceat(np.ascontiguousarray(weights.T != 0), starts)
         first = is_read.argmax(axis=1) // size
@@ -287,8 +247,45 @@ class DenseKernels:
     def _get_kernel(self, name: _KernelName) -> Callable[..., None]:
         return load_kernel("dense_code", name, self._target)
 
-    def _pad_tile(self, count: int) -> int:
-        return count + -count % self._target.tile_size
+
+def run_forward(
+    layers: PackedLayers, source: Matrix, extra_count: int = 0, has_trace: bool = False
+) -> tuple[Matrix, Trace | None]:
+    """Return the last layer's output for a plain `source`, with `extra_count` more uninitialized units."""
+    geometry, target, unit_map, trace = layers.geometry, layers.target, layers.unit_map, None
+    source = _check_source(source, unit_map)
+    row_count, width = source.shape[1], layers.width + extra_count
+    plain = np.empty((max(width, geometry.widths[-1]), row_count), np.float32)
+    if has_trace:
+        size = geometry.unit_starts[-1] * target.pad_tile(row_count) // target.pack_size
+        trace = Trace(source, unit_map, geometry, _allocate(size))
+    scratch_stride = max(geometry.widths) * target.tile_lane_count
+    load_kernel("dense_code", "forward_pass", target)(
+        source,
+        unit_map.units,
+        unit_map.coefficients,
+        row_count,
+        len(geometry.widths) - 1,
+        geometry.width_array,
+        layers.weights,
+        layers.biases,
+        layers.scales,
+        geometry.spans,
+        _allocate(2 * scratch_stride),
+        scratch_stride,
+        None if trace is None else trace.arguments,
+        plain,
+    )
+    return plain[:width], trace
+
+
+def _check_source(source: Matrix, unit_map: UnitMap) -> Matrix:
+    """Return `source` as a kernel reads it."""
+    if unit_map.source_count > len(source):
+        raise ValueError(
+            f"unit_map reads unit {unit_map.source_count - 1} of a source with {len(source)} units"
+        )
+    return np.ascontiguousarray(source, np.float32)
 
 
 def load_kernels(is_exact: bool) -> DenseKernels:

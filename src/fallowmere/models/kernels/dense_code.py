@@ -114,6 +114,17 @@ def _compute_gate(code: Emitter, x: Value) -> tuple[Value, Value]:
     return code.multiply_add(x * root, half, half), root
 
 
+def _activate_integers(code: Emitter, sums: Block, scales: Value) -> tuple[Block, Block]:
+    """Return the activations of integer `sums`, and the next layer's operand before its rounding."""
+    block, operand = [], []
+    for index, pair in enumerate(sums):
+        sum_scale, scale, shift = (code.broadcast(scales, 3 * index + column) for column in range(3))
+        arguments = (code.convert_integers(vector) * sum_scale for vector in pair)
+        block.append([x * _compute_gate(code, x)[0] for x in arguments])
+        operand.append([code.multiply_add(vector, scale, shift) for vector in block[-1]])
+    return block, operand
+
+
 def emit_weight_packing(
     code: Emitter, source: Array, input_count: Value, width: Value, depth: Value, weights: Array, start: Value
 ) -> None:
@@ -144,6 +155,7 @@ def emit_forward_pass(
     widths: Array,
     weights: Array,
     biases: Array,
+    scales: Array,
     spans: Array,
     scratch: AlignedArray,
     scratch_stride: Value,
@@ -153,6 +165,7 @@ def emit_forward_pass(
     """Write the last layer's output to `plain`, and the arguments of all activations to `trace`, if any.
 
     A tile passes through all layers, so its operands alternate between two parts of `scratch`.
+    Only a target that `uses_int8` reads `scales`, and it writes no trace.
     """
     target, inputs = code.target, _Inputs(source, source_units, coefficients)
     trace_start = [code.create_index(0)]
@@ -178,12 +191,16 @@ def emit_forward_pass(
                     _offset_array(weights, block_start),
                     _offset_array(by_unit, first * target.tile_size),
                 )
-                with code.when(trace):
-                    start = (trace_start[0] + unit_start + unit) * target.tile_lane_count
-                    for index, pair in enumerate(block):
-                        _store_by_row(code, pair, trace, start + index * target.tile_lane_count)
-                block = [[x * _compute_gate(code, x)[0] for x in pair] for pair in block]
-                _store_by_unit(code, block, outputs, unit)
+                if target.uses_int8:
+                    unit_scales = _offset_array(scales, (unit_start + unit) * 3)
+                    block, operand = _activate_integers(code, block, unit_scales)
+                else:
+                    with code.when(trace):
+                        start = (trace_start[0] + unit_start + unit) * target.tile_lane_count
+                        for index, pair in enumerate(block):
+                            _store_by_row(code, pair, trace, start + index * target.tile_lane_count)
+                    block = operand = [[x * _compute_gate(code, x)[0] for x in pair] for pair in block]
+                _store_by_unit(code, operand, outputs, unit)
                 with code.when((layer + 1) / layer_count):
                     _store_plain(code, block, plain, tile, unit)
             starts[:] = weight_start + depth * width / target.pack_size, unit_start + width

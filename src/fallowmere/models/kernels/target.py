@@ -16,11 +16,12 @@ class Target(NamedTuple):
     lane_count: int
     uses_bfloat16: bool = False
     estimates_roots: bool = False
+    uses_int8: bool = False
 
     @property
     def pack_size(self) -> int:
         """The number of values in a 32-bit lane of an operand."""
-        return 2 if self.uses_bfloat16 else 1
+        return 4 if self.uses_int8 else 2 if self.uses_bfloat16 else 1
 
     @property
     def tile_size(self) -> int:
@@ -36,6 +37,10 @@ class Target(NamedTuple):
     def block_size(self) -> int:
         """The number of units that are computed together. Their sums fill half of the registers."""
         return self.lane_count // 2
+
+    def pad_tile(self, count: int) -> int:
+        """Return `count`, rounded up to a multiple of `tile_size`."""
+        return count + -count % self.tile_size
 
 
 @cache
@@ -53,3 +58,11 @@ def detect_target(is_exact: bool) -> Target:
     return Target(
         processor, features.flatten(), 16 if has_avx512 else 8, uses_bfloat16, has_avx512 and not is_exact
     )
+
+
+@cache
+def detect_int8_target() -> Target | None:
+    """Return the target whose operands are 8-bit integers, or None without AVX-512 VNNI."""
+    target = detect_target(is_exact=False)
+    is_supported = {"+avx512vnni", "+avx512bw"} <= set(target.features.split(","))
+    return target._replace(uses_bfloat16=False, uses_int8=True) if is_supported else None
