@@ -154,8 +154,8 @@ async def test_signed_round_is_stored_although_no_payload_follows(tmp_path, noti
     assert (stored.highest_round, stored.run_id, stored.pending) == (4, RECORD.run_id, None)
 
 
-@pytest.mark.parametrize(("work_share", "expected_count"), [(1.0, 2), (0.5, 1)])
-async def test_bank_prepares_batches_unless_it_has_reduced_its_work(tmp_path, work_share, expected_count):
+@pytest.mark.parametrize("work_share", [1.0, 0.5])
+async def test_bank_prepares_batches_for_its_next_work_share(tmp_path, work_share):
     async with ScriptedBank(tmp_path) as bank:
         run, proof, trainer = bank.run.id, bank.sign_record(RECORD), mock.Mock()
         progress = add_pending(Progress(job=bank.policy.job, highest_round=4), RECORD.state, 0, b"", b"head")
@@ -174,7 +174,9 @@ async def test_bank_prepares_batches_unless_it_has_reduced_its_work(tmp_path, wo
             await wait_until(lambda: channel.error)
     assert "no valid coordinator signature" in str(channel.error)
     assert trainer.prepare_rounds.call_count == 2
-    assert trainer.prepare_batches.call_args_list == expected_count * [mock.call(views.get_view(), b"head")]
+    assert trainer.prepare_batches.call_args_list == [
+        mock.call(views.get_view(), b"head", work_share=share) for share in (1.0, work_share)
+    ]
 
 
 @pytest.mark.parametrize("ending", ["export", "round", "timeout"])

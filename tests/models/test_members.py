@@ -65,7 +65,7 @@ def test_the_logit_is_the_mean_of_the_members_logits():
     np.testing.assert_allclose(FraudModel(NETWORK).compute_logits(parameters, rows), expected, atol=1e-4)
 
 
-@pytest.mark.parametrize("name", [ENCODER, HEAD, NOISE, CORRECTION, AUXILIARY])
+@pytest.mark.parametrize("name", [HEAD, NOISE, CORRECTION, AUXILIARY])
 def test_a_gradient_is_expanded_by_the_transposed_map(name):
     rng, member = np.random.default_rng(1), MemberMap(NETWORK, 1)
     values = create_parameters(rng)[name][: NETWORK.head_width - 1 if name == AUXILIARY else None]

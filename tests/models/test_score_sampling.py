@@ -10,9 +10,9 @@ LEGITIMATE_COUNT = 4000
 
 
 def create_sample(rng):
-    """A record is its logit."""
+    """A record and its row are a logit."""
     logits = 2 * rng.standard_normal(LEGITIMATE_COUNT, np.float32)
-    return LegitimateSample(logits, np.full(LEGITIMATE_COUNT, 1 / LEGITIMATE_COUNT))
+    return LegitimateSample(logits, logits, np.full(LEGITIMATE_COUNT, 1 / LEGITIMATE_COUNT))
 
 
 def compute_gradient(sample):
@@ -35,6 +35,7 @@ def test_equal_rates_keep_the_count_and_the_total_share():
     sample = create_sample(rng := np.random.default_rng(1))
     kept = thin_sample(sample, np.ones(LEGITIMATE_COUNT, np.float32), 500, rng)
     assert len(np.unique(kept.records)) == 500
+    np.testing.assert_array_equal(kept.rows, kept.records)
     assert kept.shares.sum() == pytest.approx(1)
 
 

@@ -1,6 +1,7 @@
 """The legitimate rows that a bank of a large consortium chooses before its round."""
 
 import shutil
+from dataclasses import replace
 from functools import partial
 from unittest import mock
 
@@ -73,6 +74,32 @@ def test_prepared_rows_serve_exactly_one_later_round(create_large_simulator, hea
         assert 0 < len(sample.records) <= score_sampling.KEPT_FACTOR * 2 * LEGITIMATE_ROWS + 1
         assert not sample.records["label"].any()
         assert not sample.records["is_stopping_row"].any()
+
+
+def test_prepared_rows_outlast_a_new_page(create_large_simulator):
+    simulator = create_large_simulator()
+    client = simulator.clients[bank_id := simulator.bank_ids[0]]
+    prepare_batches(simulator, bank_id)
+    index = client._get_index()
+    client._get_index = lambda: replace(index, pages=(index.train,))
+    assert train_bank(simulator, bank_id)[1] == 0
+    assert [page.path for page in client._opened_bank[1].train.pages] == [index.train.path]
+
+
+@pytest.mark.parametrize(("prepared_share", "work_share"), [(1, 0.5), (0.5, 0.5), (0.5, 1)])
+def test_a_slow_bank_prepares_and_uses_fewer_rows(create_large_simulator, prepared_share, work_share):
+    simulator = create_large_simulator()
+    client, view = simulator.clients[simulator.bank_ids[0]], simulator.get_view()
+    client.prepare_batches(view, None, SECRET, prepared_share)
+    with (
+        spy_on(score_sampling, "compute_score_rates") as score,
+        spy_on(objective, "draw_training_rows") as draw,
+    ):
+        client.train_masked(view, None, work_share, secret=SECRET)
+    assert not score.called
+    for sample in (call.args[3] for call in draw.call_args_list):
+        assert len(sample.rows) == pytest.approx(score_sampling.KEPT_FACTOR * LEGITIMATE_ROWS, rel=0.2)
+        assert sample.shares.sum() == pytest.approx(0.9, abs=0.2)
 
 
 def test_rows_are_chosen_again_only_after_their_view_is_outdated(create_large_simulator):

@@ -94,9 +94,9 @@ class Worker:
         self._view_digest: str | None = None
         self._view_channel: Channel | None = None
         self._work_shares = WorkShareEstimator()
-        self._has_reduced_work = False
-        # The longest `prepare_batches` since the last computation. It counts as a part of the next one.
-        self._preparation_seconds = 0.0
+        self._work_share = 1.0
+        # A `prepare_batches` counts as a part of the next computation, less the idle time between the two.
+        self._preparation_deadline = 0.0
         # The `Session.conflict_count` at the latest catch-up.
         self._caught_up_at: int | None = None
         self._has_confirmed_run = False
@@ -168,10 +168,11 @@ class Worker:
             return
         with suppress(FallowmereError, OSError):  # A round that meets the same error reports it.
             await asyncio.to_thread(trainer.prepare_rounds, view, progress.private_state)
-            if not (self._has_reduced_work or is_announced(Work.FIRST_EXPORT)):
-                started_at, latest = time.monotonic(), progress.pending or progress
-                await asyncio.to_thread(trainer.prepare_batches, view, latest.private_state)
-                self._preparation_seconds = max(self._preparation_seconds, time.monotonic() - started_at)
+            if is_announced(Work.FIRST_EXPORT):
+                return
+            started_at, private_state = time.monotonic(), (progress.pending or progress).private_state
+            await asyncio.to_thread(trainer.prepare_batches, view, private_state, work_share=self._work_share)
+            self._preparation_deadline = max(self._preparation_deadline, 2 * time.monotonic() - started_at)
 
     def _store_model(self, statement: RoundStatement, model_blob: Buffer) -> Buffer:
         # An export has nobody to ask for the last outcome.
@@ -335,8 +336,12 @@ class Worker:
         seconds = time.monotonic() - started_at
         if view.arrays:
             self.column_check.scaling_arrays = view.scaling
-            self._work_shares.observe_computation(seconds + self._preparation_seconds, work_share)
-        self._has_reduced_work, self._preparation_seconds = work_share < 1, 0.0
+            preparation_seconds = max(self._preparation_deadline - started_at, 0)
+            self._work_shares.observe_computation(seconds + preparation_seconds, work_share)
+        self._work_share, self._preparation_deadline = (
+            self._work_shares.get_work_share(assignment.max_seconds),
+            0.0,
+        )
         if upload is None or channel.is_cancelled(self.run.id, round_number):
             cause = "no_update" if upload is None else "round_committed"
             self._log_event("assignment_declined", round=round_number, cause=cause, seconds=seconds)

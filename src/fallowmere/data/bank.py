@@ -1,5 +1,6 @@
 """Stratified sampling from one bank's tables."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from pathlib import Path
@@ -142,6 +143,8 @@ class BankData:
         held_out: The other validation rows, for the live quality estimate.
     """
 
+    train: StratifiedRows
+
     def __init__(self, bank_directory: Path, schema: Schema, scaling: Scaling, cache_directory: Path) -> None:
         """Open the complete index in `cache_directory`, after building it if it is absent or stale."""
         self._attach_index(open_index(bank_directory, schema, cache_directory), scaling)
@@ -153,20 +156,27 @@ class BankData:
         bank._attach_index(index, scaling, cursor)
         return bank
 
+    def set_pages(self, pages: Sequence[TableCache]) -> None:
+        """Let `train` draw from these `pages` of the same index. All other rows stay the same."""
+        self.train = replace(
+            self.train, pages=tuple(_adapt_cache(page, self.train.scaling) for page in pages)
+        )
+
     def _attach_index(self, index: BankIndex, scaling: Scaling, cursor: RowCursor | None = None) -> None:
         scaling = adapt_scaling(scaling, index)
-        is_by_identity = scaling.stopping_rows_by_identity is not None
         train, validation, *pages = (
-            (cache.omit_masks() if scaling.spelling == Spelling.CURRENT else cache).select_split(
-                is_by_identity
-            )
-            for cache in (index.train, index.validation, *index.pages)
+            _adapt_cache(cache, scaling) for cache in (index.train, index.validation, *index.pages)
         )
         self.train = StratifiedRows(train, index.schema, scaling, tuple(pages), cursor)
         self.trusted, self.held_out = (
             StratifiedRows(validation.select_group(group, scaling.split_version), index.schema, scaling)
             for group in (0, 1)
         )
+
+
+def _adapt_cache(cache: TableCache, scaling: Scaling) -> TableCache:
+    cache = cache.omit_masks() if scaling.spelling == Spelling.CURRENT else cache
+    return cache.select_split(scaling.stopping_rows_by_identity is not None)
 
 
 def adapt_scaling(scaling: Scaling, index: BankIndex) -> Scaling:

@@ -9,7 +9,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from fallowmere.bilevel.algorithm import Algorithm, Segments, ViewConversion
+from fallowmere.bilevel.algorithm import WORK_SHARE, Algorithm, Segments, ViewConversion
+from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.algorithm import Fallowmere
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.codec.layout import PayloadError
@@ -181,10 +182,13 @@ class ClientTrainer:
         with self._learner.limit_threads(), np.errstate(all="ignore"), suppress(*NUMERICAL_ERRORS):
             stage.prepare_upload(self._create_bank(view), task)
 
-    def prepare_batches(self, view: View, private_state: bytes | None, secret: bytes | None = None) -> None:
-        """Choose rows by their scores under the committed `view`, for one later `train_masked`.
+    def prepare_batches(
+        self, view: View, private_state: bytes | None, secret: bytes | None = None, work_share: float = 1.0
+    ) -> None:
+        """Choose `work_share` of the rows of one later `train_masked`, by their scores under `view`.
 
-        `private_state` may be that of a pending payload. Only tests and benchmarks pass a `secret`.
+        `view` must be committed. `private_state` may be that of a pending payload. Only tests and benchmarks
+        pass a `secret`.
         """
         if not (isinstance(view.stage, TrainingState) and view.header.layout.is_masked):
             return
@@ -200,7 +204,9 @@ class ClientTrainer:
         private, rng = self.read_private_arrays(private_state), np.random.default_rng(int.from_bytes(seed))
         # The round then chooses its rows itself, and reports the error if that fails too.
         with learner.limit_threads(), np.errstate(all="ignore"), suppress(*NUMERICAL_ERRORS):
-            learner.algorithm.prepare_client(arrays, private, problem, rng)
+            learner.algorithm.prepare_client(
+                arrays | {WORK_SHARE: create_scalar(work_share)}, private, problem, rng
+            )
 
     def read_private_arrays(self, private_state: bytes | None) -> Arrays:
         """Return the parameters that only this bank has."""
@@ -267,13 +273,15 @@ class ClientTrainer:
         """Return the bank's labelled rows under `scaling`.
 
         It is the same object while the index and `scaling` stay equal, so the results of
-        `fallowmere.models.bank_cache` last from round to round.
+        `fallowmere.models.bank_cache` and the prepared batches outlast a round and a new page.
         """
         index, scaling = self._get_index(), decrypt_scaling(scaling, self._category_key)
         digests = {name: compute_digest(array.tobytes()) for name, array in scaling.to_arrays().items()}
-        key = index, index.pages, cursor, digests
+        key = index, cursor, digests
         if (opened := self._opened_bank) is None or opened[0] != key:
             self._opened_bank = opened = key, BankData.from_index(index, scaling, cursor)
+        elif index.pages or opened[1].train.pages:
+            opened[1].set_pages(index.pages)
         return opened[1]
 
     def _run_task(

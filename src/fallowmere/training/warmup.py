@@ -18,12 +18,16 @@ def load_model_kernels(settings: TrainingSettings, is_scoring: bool = True) -> N
     # Imported here because an aggregator needs no model.
     from fallowmere.models.kernels.dense import load_kernels
     from fallowmere.models.kernels.loader import load_kernel
-    from fallowmere.models.kernels.target import detect_target
+    from fallowmere.models.kernels.target import detect_int8_target, detect_target
 
     if settings.model in ("small", "full"):
         load_kernels(is_exact=settings.algorithm != "default").compile_all(has_backward_pass=True)
         for name in ("likelihood", "table_sums"):
             load_kernel("row_code", name, detect_target(is_exact=True))
+        if settings.algorithm == "default":
+            load_kernel("product_code", "triangular_product", detect_target(is_exact=True))
+        if (settings.model, settings.algorithm) == ("full", "default") and (target := detect_int8_target()):
+            load_kernel("dense_code", "forward_pass", target)
         if is_scoring:
             load_kernels(is_exact=True).compile_all(has_backward_pass=False)
 

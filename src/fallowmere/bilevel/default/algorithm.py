@@ -215,7 +215,10 @@ class Fallowmere:
     ) -> None:
         """Let `problem` choose rows for an `update_client` on a later view."""
         if isinstance(problem, BatchPreparation):
-            current, settings = self._unpack_view(view), self._settings
+            current, settings = (
+                self._unpack_view(view),
+                self._settings.scale_rows(get_scalar(view, WORK_SHARE, 1.0)),
+            )
             private = unpack_state(PrivateState, private_state) if private_state else PrivateState()
             is_fresh = private.round >= current.round - 1 and private.direction.size == current.point.size
             inner, view_tables = private.inner if is_fresh else {}, settings.select_tables(view)

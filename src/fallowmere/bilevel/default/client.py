@@ -15,6 +15,7 @@ does not amplify their quantization error.
 """
 
 import math
+from functools import reduce
 
 import numpy as np
 
@@ -31,6 +32,7 @@ from fallowmere.bilevel.default.objective import (
     Objective,
     ObjectiveSource,
     RoundContext,
+    WhiteningKernels,
 )
 from fallowmere.bilevel.default.outliers import DISAGREEMENT, report_disagreement
 from fallowmere.bilevel.default.settings import Settings
@@ -44,7 +46,7 @@ from fallowmere.bilevel.default.state import (
 from fallowmere.bilevel.default.stopping import report_loss
 from fallowmere.bilevel.default.tables import NORM_LIMIT_SHARE, create_table_upload
 from fallowmere.bilevel.optimizers import clip_in_place
-from fallowmere.bilevel.problem import Arrays
+from fallowmere.bilevel.problem import Arrays, Vector
 
 
 def create_round_context(
@@ -93,36 +95,42 @@ def run_local_steps(
     )
     upload[VALIDATION], loss = report_loss(objective.compute_validation_loss(blocks), reported_loss)
 
-    whitening = Basis.unpack(layout, view.whiteners)
-    # The correction, whitened, is `consortium_part - whitening.multiply(own_part)`.
-    share = np.float32(options.correction * is_fresh)
-    consortium_part, own_part = (
-        share * view.direction,
-        share * private.direction if is_fresh else np.float32(0),
+    basis = Basis.unpack(layout, view.whiteners)
+    whitening, transposed = (
+        source.create_whitening(basis) if isinstance(source, WhiteningKernels) else (basis, basis.transpose())
     )
-    preconditioning, consortium_step = whitening.square(), whitening.transpose().multiply(consortium_part)
-    directions, steps = [], []
+    # The correction and its two parts are whitened.
+    share = np.float32(options.correction * is_fresh)
+    consortium_part = share * view.direction
+    own_part = share * whitening.multiply(private.direction) if share else np.zeros_like(point)
+    correction, total = consortium_part - own_part, np.zeros_like(point)
+    whitened, steps = [], []
     for batch_index in range(step_count):
-        steps.append(objective.compute_directions(blocks, batch_index))
-        directions.append(layout.join_blocks(steps[-1].dense))
+        step = objective.compute_directions(blocks, batch_index)
+        steps.append(step._replace(dense={}))
+        total += (direction := layout.join_blocks(step.dense))
+        whitened.append(whitening.multiply(direction))
         if batch_index < step_count - 1:  # No batch reads the last point.
-            local_step = preconditioning.multiply(directions[-1] - own_part) + consortium_step
+            local_step = transposed.multiply(whitened[-1] + correction)
             local_step *= np.float32(view.local_step / step_count)
             point -= clip_in_place(local_step, view.local_radius / math.sqrt(step_count))
             point[:] = bounds.project_point(layout, point)
-        for name, step in steps[-1].private_steps.items():
-            objective.private[name] -= step
+        for name, private_step in step.private_steps.items():
+            objective.private[name] -= private_step
 
     vote, weight = report_disagreement(objective.disagreement, view.median_disagreement)
     if (objective.trusted_disagreement or 0) > (objective.disagreement or 0):
         # If most banks' trusted rows contradict the model, the median rises until they count again.
         vote = report_disagreement(objective.trusted_disagreement, view.median_disagreement)[0]
-    mean, momentum = np.mean(directions, axis=0), np.float32(options.direction_momentum)
+    mean, momentum = total / np.float32(step_count), np.float32(options.direction_momentum)
     count = objective.total_example_count
     size_factor = compute_size_factor(count, view.full_weight_count or 0)
-    direction = size_factor * whitening.multiply(mean - momentum * own_part) + momentum * consortium_part
+    whitened_mean: Vector = reduce(np.add, whitened) / np.float32(step_count)
+    estimate: Vector = (
+        np.float32(size_factor) * (whitened_mean - momentum * own_part) + momentum * consortium_part
+    )
     upload |= {
-        **create_segments(layout, weight * direction),
+        **create_segments(layout, weight * estimate),
         **_summarize_tables(settings, objective, steps, size_factor * weight, revision),
         **report_count(
             objective.total_example_count, rng if is_masked else objective.secret_seed, private.round < 0
@@ -136,7 +144,7 @@ def run_local_steps(
         # An aggregator could average out the factors of plain uploads.
         upload[COUNT] = report_summand(weight * count, rng.spawn(1)[0]) if is_masked else create_scalar(0)
     if is_refresh_round(view.round):
-        upload |= measure_moments(layout, list(map(whitening.multiply, directions)), view.norms, weight)
+        upload |= measure_moments(layout, whitened, view.norms, weight)
     return upload, PrivateState(view.round, objective.data_version, loss, mean, objective.private)
 
 

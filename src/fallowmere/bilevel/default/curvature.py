@@ -77,12 +77,6 @@ class Basis:
         """Return the transposed map. That of the whiteners turns a whitened direction into a Newton step."""
         return Basis(self.layout, [factors.transpose() for factors in self.factors])
 
-    def square(self) -> "Basis":
-        """Return this map followed by its transpose. That of the whiteners is the inverse curvature."""
-        return Basis(
-            self.layout, [factors.transform(lambda side: side.mT @ side) for factors in self.factors]
-        )
-
     def invert(self) -> "Basis":
         """Return the inverse map."""
         return Basis(self.layout, [factors.transform(invert_factor) for factors in self.factors])
@@ -122,10 +116,11 @@ def measure_moments(
 
     The size can change a hundredfold in an early round. Clipping both together would lose that.
     """
-    centered, count, segments = np.array(batch_directions), len(batch_directions), {}
-    centered -= (1 - MEAN_SHARE) * centered.mean(axis=0)
-    for index, matrices in enumerate(zip(*map(layout.split_matrices, centered), strict=True)):
-        moments = compute_second_moments(matrices)
+    count, segments = len(batch_directions), {}
+    for index, matrices in enumerate(zip(*map(layout.split_matrices, batch_directions), strict=True)):
+        centered = np.array(matrices)
+        centered -= (1 - MEAN_SHARE) * centered.mean(axis=0)
+        moments = compute_second_moments(centered)
         trace = compute_trace(moments.left)
         segments[f"{MOMENTS}/{index}"] = pack_triangles([moments]) * np.float32(weight / (trace + 1e-30))
         variance = trace / count / max(count - 1, MEAN_SHARE**2)

@@ -68,9 +68,9 @@ def compute_trace(factor: Matrix) -> float:
     return float(np.einsum("bii->", factor))
 
 
-def compute_second_moments(matrices: Sequence[Matrix]) -> Factors:
-    """Return the diagonal blocks of the sums of X X' and of X' X over `matrices`."""
-    sides = np.hstack(matrices), np.vstack(matrices).T
+def compute_second_moments(matrices: NDArray[np.float32]) -> Factors:
+    """Return the diagonal blocks of the sums of X X' and of X' X over the first axis of `matrices`."""
+    sides = np.hstack(list(matrices)), matrices.reshape(-1, matrices.shape[-1]).T
     block_shapes = get_block_shapes((len(sides[0]), len(sides[1])))
     groups = [group_rows(side, *shape) for side, shape in zip(sides, block_shapes, strict=True)]
     return Factors(*(group @ group.mT for group in groups))

@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol, runtime_checkable
 import numpy as np
 from numpy.typing import NDArray
 
+from fallowmere.bilevel.default.curvature import Basis
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.problem import Arrays, HeadMode, HeldOutScores, Matrix, Vector
 
@@ -117,3 +118,18 @@ class BatchPreparation(Protocol):
         self, point: Arrays, context: RoundContext, step_count: int, rng: np.random.Generator
     ) -> None:
         """Choose rows for the next `create_objective`, whose point may be later than `step_count`."""
+
+
+class LinearMap(Protocol):
+    """A `Basis`, or a faster form of one."""
+
+    def multiply(self, vector: Vector) -> Vector:
+        """Return the image of `vector`."""
+
+
+@runtime_checkable
+class WhiteningKernels(Protocol):
+    """Optional for an `ObjectiveSource` that has compiled kernels."""
+
+    def create_whitening(self, whiteners: Basis) -> tuple[LinearMap, LinearMap]:
+        """Return `whiteners`, whose factors are lower triangular, and their transpose."""

@@ -46,7 +46,7 @@ class TreeTerm(NamedTuple):
     logits: Vector
     weight: float
 
-    def mix_logits(self, logits: Vector, batch: slice = slice(None)) -> None:
+    def mix_logits(self, logits: Vector, batch: slice | Indices = slice(None)) -> None:
         """Turn the network's `logits` of `batch`, which lack the EFFECTS, into the mixture's."""
         logits += np.float32(self.weight) * (self.logits[batch] - logits)
 
@@ -143,7 +143,7 @@ class EncodedRows:
     def run_forward(
         self,
         point: Arrays,
-        batch: slice,
+        batch: slice | Indices,
         center: Center | None = None,
         *,
         has_backward_pass: bool = False,

@@ -120,13 +120,15 @@ def create_inner_problem(
 ) -> InnerProblem:
     """Return the problem on `batches` of `sample`, whose outputs come first in `logits` and `features`."""
     outcomes = np.concatenate([sample.outcomes[batch] for batch in batches])
-    features, offsets = features[:, : len(outcomes)], sample.delay_offsets
+    features, offsets, ratios = features[:, : len(outcomes)], sample.delay_offsets, sample.log_ratios
     noise = point[NOISE].reshape(-1, len(features) - 1)[sample.sources]
     observations = Observations(
         indicators=(np.arange(1 + len(sample.sources))[:, None] == outcomes).astype(np.float32),
         weights=np.concatenate([sample.weights[batch] for batch in batches]),
         false_positive_logits=noise @ features[:-1],
-        assignment=_assign_rows(sample, sample.rows, batches),
+        assignment=None
+        if ratios is None
+        else _assign_rows(sample, np.hstack([ratios[:, batch] for batch in batches])),
         delay_offsets=None if offsets is None else np.hstack([offsets[:, batch] for batch in batches]),
     )
     return InnerProblem(observations, logits[: len(outcomes)], features)
@@ -140,16 +142,15 @@ def create_unlabelled_problem(
         indicators=np.zeros((1 + len(sample.sources), len(logits)), np.float32),
         weights=np.zeros_like(logits),
         false_positive_logits=point[NOISE].reshape(-1, len(features) - 1)[sample.sources] @ features[:-1],
-        assignment=_assign_rows(sample, rows, [slice(None)]),
+        assignment=None
+        if sample.assignment is None
+        else _assign_rows(sample, sample.assignment.get_log_ratios(sample.sources, rows)),
     )
     return InnerProblem(observations, logits, features)
 
 
-def _assign_rows(sample: NoisyRows, rows: Rows, batches: Sequence[slice]) -> RowAssignment | None:
-    if sample.assignment is None:
-        return None
-    log_ratios = [sample.assignment.get_log_ratios(sample.sources, rows[batch]) for batch in batches]
-    return RowAssignment(np.hstack(log_ratios), sample.log_masses - sample.log_odds)
+def _assign_rows(sample: NoisyRows, log_ratios: Matrix) -> RowAssignment:
+    return RowAssignment(log_ratios, sample.log_masses - sample.log_odds)
 
 
 def fit_private(
@@ -159,10 +160,12 @@ def fit_private(
     point: Arrays,
     context: RoundContext,
     max_iteration_count: int | None,
+    has_diagnostics: bool = True,
 ) -> PrivateFit:
     """Fit the private parameters on `batches` of `sample`, whose rows come first in `rows`.
 
-    Without `max_iteration_count`, the solver is `InnerProblem.find_mode`.
+    Without `max_iteration_count`, the solver is `InnerProblem.find_mode`. Without `has_diagnostics`, the
+    result has no `floor_limit` and no `disagreement`.
     """
     logits, features = rows.compute_features(point, batches)
     weights = np.concatenate([sample.weights[batch] for batch in batches]) + np.float32(1e-9)
@@ -197,9 +200,10 @@ def fit_private(
     floor_limit, rate_shift = -math.inf, 0.0
     if count and len(logits):
         fraud, legitimate = parameters[-2 * count :].reshape(2, -1)
-        floor_limit = compute_floor_limit(
-            problem.observations.false_positive_logits, logits, legitimate - fraud
-        )
+        if has_diagnostics:
+            floor_limit = compute_floor_limit(
+                problem.observations.false_positive_logits, logits, legitimate - fraud
+            )
         rate_shift = float(np.logaddexp.reduce(fraud + log_rates))
     table_weights = weights * (np.exp(np.append(0, log_rates)) @ problem.observations.indicators)
     stride = max(int(problem.observations.indicators[1:].sum()) // DISAGREEMENT_FRAUD_COUNT, 1)
@@ -219,6 +223,8 @@ def fit_private(
             problem.logits[::stride],
             labels[::stride],
             np.where(labels, np.float32(1), weights)[::stride] if sample.is_selected else None,
-        ),
+        )
+        if has_diagnostics
+        else None,
         fraud_odds=float(odds) * math.exp(get_log_rate_ratio(context.offset_means)),
     )

@@ -8,6 +8,7 @@ network's logit is the mean of the K members' logits. The directions are those o
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import reduce
 from statistics import fmean
 
 import numpy as np
@@ -29,6 +30,8 @@ from fallowmere.data.bank import BankData
 from fallowmere.models.fraud.encoded_rows import DENSE_HEAD_ROWS
 from fallowmere.models.fraud.network import Network
 from fallowmere.models.fraud.objective import FraudObjective
+from fallowmere.models.indices import Indices, compact_indices
+from fallowmere.models.kernels.table_sums import sum_by_index
 
 
 class MemberMap:
@@ -37,7 +40,7 @@ class MemberMap:
     def __init__(self, network: Network, index: int) -> None:
         self._count, member = network.member_count, network.member
         width, size = member.dimensions.hidden_widths[-1], member.encoder_size
-        self._encoder_size, self._encoder = network.encoder_size, slice(index * size, (index + 1) * size)
+        self._encoder = slice(index * size, (index + 1) * size)
         self._features, self._width = slice(index * width, (index + 1) * width), width
         feature_count = network.head_width - 1
         # For each block: the length of a row, and a factor on all of its values.
@@ -62,11 +65,7 @@ class MemberMap:
         return {name: self.select_block(name, values) for name, values in point.items()}
 
     def expand_gradient(self, name: str, gradient: Vector) -> Vector:
-        """Return the transpose of `select_block`, applied to the member's `gradient`."""
-        if name == ENCODER:
-            expanded = np.zeros(self._encoder_size, np.float32)
-            expanded[self._encoder] = gradient
-            return expanded
+        """Return the transpose of `select_block`, applied to the member's `gradient`. Not for ENCODER."""
         (row_length, factor), start = self._rows[name], self._count * self._width
         rows = factor * gradient.reshape(-1, row_length - start + self._width)
         result = np.zeros((len(rows), row_length), np.float32)
@@ -117,29 +116,34 @@ class EnsembleObjective:
         self.trusted_disagreement = members[0].trusted_disagreement
         self.prior_direction: Vector = np.mean([member.prior_direction for member in members], axis=0)
         self.private = _join_groups([member.private for member in members])
-        self.table_rows = {
-            name: np.unique(np.concatenate([member.table_rows[name] for member in members]))
-            for name in members[0].table_rows
-        }
-        self._positions = [
-            {name: np.searchsorted(rows, member.table_rows[name]) for name, rows in self.table_rows.items()}
-            for member in members
-        ]
+        self.table_rows: dict[str, Indices] = {}
+        # The index in `table_rows` of each member's rows, one member after another.
+        self._row_indices: dict[str, Indices] = {}
+        for name in members[0].table_rows:
+            rows = np.concatenate([member.table_rows[name] for member in members])
+            self.table_rows[name], self._row_indices[name] = compact_indices(rows)
 
     def compute_directions(self, point: Arrays, batch_index: int) -> Directions:
         """Return the directions at the dense parts `point` and at `private`."""
-        dense: Arrays = {}
-        tables: dict[str, Matrix] = {}
-        parts = []
-        for member, item, positions in zip(self._members, self._maps, self._positions, strict=True):
-            parts.append(part := member.compute_directions(item.select_point(point), batch_index))
-            for name, gradient in part.dense.items():
-                dense[name] = dense.get(name, 0) + item.expand_gradient(name, gradient)
-            for name, gradient in part.tables.items():
-                rows = item.expand_head_rows(gradient) if name == HEAD else gradient
-                tables.setdefault(name, np.zeros((len(rows), len(self.table_rows[name])), np.float32))
-                tables[name][:, positions[name]] += rows
-        weighting = np.mean([part.weighting for part in parts], axis=0)
+        pairs = [
+            (item, member.compute_directions(item.select_point(point), batch_index))
+            for member, item in zip(self._members, self._maps, strict=True)
+        ]
+        parts = [part for _, part in pairs]
+        dense = {ENCODER: np.concatenate([part.dense[ENCODER] for part in parts])}
+        for name in parts[0].dense.keys() - {ENCODER}:
+            dense[name] = reduce(
+                np.add, (item.expand_gradient(name, part.dense[name]) for item, part in pairs)
+            )
+        tables = {}
+        for name, indices in self._row_indices.items():
+            gradients = [
+                item.expand_head_rows(part.tables[name]) if name == HEAD else part.tables[name]
+                for item, part in pairs
+            ]
+            values = np.concatenate(gradients, axis=1)
+            tables[name] = sum_by_index(values, indices[None], len(values), len(self.table_rows[name]))
+        weighting = reduce(np.add, (part.weighting for part in parts)) / np.float32(len(parts))
         return Directions(dense, tables, weighting, _join_groups([part.private_steps for part in parts]))
 
     def score_held_out(self, point: Arrays) -> HeldOutScores:

@@ -160,12 +160,16 @@ class FraudObjective:
         fit_count = min(math.ceil(count * FIT_EXAMPLE_COUNT / self.example_count), count)
         fit_count = max(fit_count, count // 2) if is_large else fit_count
         batches = [slice(index, len(noisy.rows), count) for index in range(count - fit_count, count)]
-        self._fit = fit = fit_private(self._rows, noisy, batches, point, context, FIT_ITERATIONS)
+        self._fit = fit = fit_private(
+            self._rows, noisy, batches, point, context, FIT_ITERATIONS, has_diagnostics=not member_index
+        )
         self.private = {name: solution.parameters.copy() for name, solution in fit.solutions.items()}
         self.table_rows = self._rows.table_rows
         # One pass serves the trusted rows and, for the sources' gradients, the fraud labels before them.
-        rows = concatenate_rows([noisy.rows[np.flatnonzero(noisy.outcomes)], trusted.rows])
-        outputs = self._run_forward(point, rows)
+        label_count = np.count_nonzero(noisy.outcomes)
+        rows = concatenate_rows([noisy.rows[:label_count], trusted.rows])
+        indices = np.r_[:label_count, len(noisy.rows) : len(self._rows.labels)]
+        outputs = self._rows.run_forward(point, indices, fit.center)
         trusted_outputs, self._trusted_bias = outputs.skip_rows(len(rows) - len(trusted.rows)), np.float32(0)
         if context.revision > SECOND_REVISION and trusted.fraud_count:
             logits = fit.compute_fraud_logits(trusted_outputs, self._own)

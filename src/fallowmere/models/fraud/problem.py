@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar, get_scalar
+from fallowmere.bilevel.default.curvature import Basis
 from fallowmere.bilevel.default.objective import (
     FOURTH_REVISION,
     SECOND_REVISION,
@@ -40,6 +41,7 @@ from fallowmere.models.fraud.score_floor import fit_floor_and_shift
 from fallowmere.models.fraud.score_sampling import ScoreSampler
 from fallowmere.models.fraud.scoring import PreparedModel
 from fallowmere.models.input_limits import LogitFunction
+from fallowmere.models.kernels.whitening import TriangularBasis
 from fallowmere.models.stratified import StratifiedProblem
 
 if TYPE_CHECKING:  # These load the compiler, which only a mixture needs.
@@ -55,7 +57,7 @@ PRIOR_LEGITIMATE_COUNT = 100
 
 @dataclass(frozen=True)
 class FraudProblem(StratifiedProblem):
-    """Also implements `fallowmere.bilevel.default.objective.ObjectiveSource` and `BatchPreparation`."""
+    """Also implements `fallowmere.bilevel.default.objective.ObjectiveSource` and its optional protocols."""
 
     network: Network
 
@@ -73,6 +75,10 @@ class FraudProblem(StratifiedProblem):
         if self.network.dimensions.is_large:
             for index, inputs in enumerate(list_member_inputs(self.network, point, context)):
                 ScoreSampler(self.network.member, self.bank, *inputs, index).prepare_sample(step_count, rng)
+
+    def create_whitening(self, whiteners: Basis) -> tuple[TriangularBasis, TriangularBasis]:
+        """Return `whiteners` and their transpose in a form that skips their zeros."""
+        return TriangularBasis(whiteners), TriangularBasis(whiteners, is_transposed=True)
 
     def fit_final(
         self, point: Arrays, context: RoundContext, rng: np.random.Generator

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +12,7 @@ from fallowmere.bilevel.default.objective import FIRST_REVISION, RoundContext
 from fallowmere.bilevel.default.stopping import MAX_VALIDATION_EXAMPLES, VALIDATION_SHARE
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
-from fallowmere.data.rows import Records, Rows, concatenate_records
+from fallowmere.data.rows import Records, Rows, concatenate_records, concatenate_rows
 from fallowmere.models.fraud.label_delay import estimate_reporting_curves
 from fallowmere.models.fraud.network import Indices
 from fallowmere.models.fraud.recency import compute_recency_weights
@@ -59,6 +60,11 @@ class NoisyRows:
         """Each source's share of the total weight of the fraud labels."""
         return np.float32(LEGITIMATE_MASS) * np.exp(self.log_masses)
 
+    @cached_property
+    def log_ratios(self) -> Matrix | None:
+        """The `assignment` of `rows`, as [source, row]."""
+        return None if self.assignment is None else self.assignment.get_log_ratios(self.sources, self.rows)
+
     def compute_null_loss(self) -> float:
         """Return the loss of a model that reads no features."""
         log_probabilities = np.pad(self.log_masses, (1, 0)) - math.log1p(1 / LEGITIMATE_MASS)
@@ -66,9 +72,10 @@ class NoisyRows:
 
 
 class LegitimateSample(NamedTuple):
-    """Records without a fraud label, and the share of that class for which each stands."""
+    """Records without a fraud label, their `rows`, and the share of that class for which each stands."""
 
     records: Records
+    rows: Rows
     shares: NDArray[np.float64]
 
 
@@ -136,7 +143,7 @@ def draw_noisy_rows(
 ) -> NoisyRows:
     """Draw about `fraud_count` and `legitimate` distinct rows, and filter them by `is_held_out`.
 
-    `legitimate` is a number of rows, or rows that were drawn earlier.
+    `legitimate` is a number of rows, or rows that were drawn and filtered earlier.
     """
     strata = [stratum for stratum in table.strata if stratum.label]
     columns = [
@@ -164,7 +171,12 @@ def draw_noisy_rows(
     if is_held_out is not None:
         kept = np.flatnonzero(records["is_stopping_row"] == is_held_out)
         records, groups, weights = records.take(kept), groups[kept], weights[kept]
-    rows = table.transform_records(records)
+    if isinstance(legitimate, LegitimateSample):
+        rows = concatenate_rows(
+            [table.transform_records(records[: len(records) - len(others)]), legitimate.rows]
+        )
+    else:
+        rows = table.transform_records(records)
     if recency_rate:
         weights *= compute_recency_weights(table, records, recency_rate)
     sources, indices = np.unique(ranks, return_inverse=True)

@@ -41,6 +41,7 @@ MAX_STEP_RATIO = 2
 
 class _PreparedSample(NamedTuple):
     step_count: int
+    legitimate_rows: int  # That option, which a slow bank reduces.
     sample: LegitimateSample
 
 
@@ -62,12 +63,22 @@ class ScoreSampler(NamedTuple):
         samples = _prepared_samples.setdefault(self.bank, {})
         prepared = samples.get(self.member_index)
         if prepared is None or step_count > MAX_STEP_RATIO * prepared.step_count:
-            samples[self.member_index] = _PreparedSample(step_count, self._select_sample(rng))
+            samples[self.member_index] = _PreparedSample(
+                step_count, self.context.options.legitimate_rows, self._select_sample(rng)
+            )
 
     def take_sample(self, rng: np.random.Generator) -> LegitimateSample:
         """Return rows that no earlier call has returned: the prepared ones, or else a new selection."""
         prepared = _prepared_samples.get(self.bank, {}).pop(self.member_index, None)
-        return self._select_sample(rng) if prepared is None else prepared.sample
+        if prepared is None:
+            return self._select_sample(rng)
+        share, count = (
+            self.context.options.legitimate_rows / prepared.legitimate_rows,
+            len(prepared.sample.shares),
+        )
+        if share < 1 and count:
+            return thin_sample(prepared.sample, np.ones(count, np.float32), share * count, rng)
+        return prepared.sample
 
     def _select_sample(self, rng: np.random.Generator) -> LegitimateSample:
         options, table = self.context.options, self.bank.train.select_unused_rows()
@@ -75,10 +86,11 @@ class ScoreSampler(NamedTuple):
         count = limit_legitimate_count(table, fraud_count, CANDIDATE_FACTOR * options.legitimate_rows)
         records = table.sample_class_records(rng, 0, count)
         records = records.take(np.flatnonzero(records["is_stopping_row"] == 0))
-        candidates = LegitimateSample(records, np.full(len(records), 1 / max(count, 1)))
+        shares = np.full(len(records), 1 / max(count, 1))
+        candidates = LegitimateSample(records, table.transform_records(records), shares)
         if len(records) <= UNSCORED_FACTOR * options.legitimate_rows:
             return candidates
-        rows = EncodedRows(self.network, table.transform_records(records), self.context.tables)
+        rows = EncodedRows(self.network, candidates.rows, self.context.tables)
         rates = compute_score_rates(rows.estimate_logits(self.point, self._get_coefficients(rng)))
         return thin_sample(candidates, rates, KEPT_FACTOR * options.legitimate_rows, rng)
 
@@ -97,7 +109,15 @@ class ScoreSampler(NamedTuple):
         pilot = draw_noisy_rows(train, rates, fraud_count, legitimate_count, rng, is_held_out=False)
         pilot = add_source_model(pilot, self.bank, context)
         rows = EncodedRows(self.network, pilot.rows, context.tables)
-        fit = fit_private(rows, pilot, list_chunks(len(pilot.rows)), self.point, context, FIT_ITERATIONS)
+        fit = fit_private(
+            rows,
+            pilot,
+            list_chunks(len(pilot.rows)),
+            self.point,
+            context,
+            FIT_ITERATIONS,
+            has_diagnostics=False,
+        )
         return fit.own.parameters[:width]
 
 
@@ -119,4 +139,6 @@ def thin_sample(
     probabilities = np.minimum(count / rates.sum() * rates, 1, dtype=np.float64)
     # Systematic sampling: a row is kept if its interval of the cumulative sum contains an integer.
     kept = np.flatnonzero(np.diff(np.floor(np.cumsum(np.append(rng.random(), probabilities)))))
-    return LegitimateSample(sample.records.take(kept), sample.shares[kept] / probabilities[kept])
+    return LegitimateSample(
+        sample.records.take(kept), sample.rows[kept], sample.shares[kept] / probabilities[kept]
+    )

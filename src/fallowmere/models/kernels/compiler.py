@@ -132,6 +132,10 @@ class Emitter:
         lanes = ir.Constant(self._words, list(range(self._lanes)))
         return self._wrap(self._builder.icmp_signed("<", lanes, counts))
 
+    def offset_array(self, array: Value, offset: Value) -> Value:
+        """Return the part of `array` from the element `offset` on."""
+        return array + offset * 4
+
     def load_index(self, array: Value, offset: Index) -> Value:
         """Return an element of an int64 array."""
         return self._wrap(self._builder.load(self._locate(array, offset * 2, _INDEX)))

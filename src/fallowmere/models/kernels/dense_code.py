@@ -31,11 +31,6 @@ class _Tile(NamedTuple):
         ]
 
 
-def _offset_array(array: Value, offset: Value) -> Value:
-    """Return the part of `array` from the element `offset` on."""
-    return array + offset * 4
-
-
 def _load_inputs(code: Emitter, inputs: _Inputs, tile: _Tile, unit: Value, masks: Pair) -> Pair:
     """Return `clip(scale * source[source_unit] + shift, -limit, limit)` with the coefficients of `unit`."""
     start = code.load_index(inputs.source_units, unit) * tile.row_count + tile.row
@@ -77,7 +72,7 @@ def _store_plain(code: Emitter, block: Block, array: Value, tile: _Tile, unit: V
             code.store(vector, array, start + tile.row_count * index + half * code.target.lane_count, mask)
 
 
-def _add_block_products(
+def add_block_products(
     code: Emitter,
     initial: Block,
     pack_count: Value,
@@ -99,7 +94,7 @@ def _multiply_block(
     code: Emitter, initial: Sequence[Value], pack_count: Value, weights: Value, by_unit: Value
 ) -> Block:
     """Return `initial` plus `weights' inputs` for one block of `weights` and one tile `by_unit`."""
-    return _add_block_products(
+    return add_block_products(
         code,
         [[value, value] for value in initial],
         pack_count,
@@ -175,7 +170,7 @@ def emit_forward_pass(
         with code.loop(layer_count, 1, starts) as layer:
             depth, width = (code.load_index(widths, layer + index) for index in (0, 1))
             by_unit, outputs = (
-                _offset_array(scratch, ((layer + index) & 1) * scratch_stride) for index in (0, 1)
+                code.offset_array(scratch, ((layer + index) & 1) * scratch_stride) for index in (0, 1)
             )
             weight_start, unit_start = starts
             with code.loop(width, target.block_size) as unit:
@@ -188,11 +183,11 @@ def emit_forward_pass(
                     code,
                     [code.broadcast(biases, unit_start + unit + index) for index in range(target.block_size)],
                     pack_count,
-                    _offset_array(weights, block_start),
-                    _offset_array(by_unit, first * target.tile_size),
+                    code.offset_array(weights, block_start),
+                    code.offset_array(by_unit, first * target.tile_size),
                 )
                 if target.uses_int8:
-                    unit_scales = _offset_array(scales, (unit_start + unit) * 3)
+                    unit_scales = code.offset_array(scales, (unit_start + unit) * 3)
                     block, operand = _activate_integers(code, block, unit_scales)
                 else:
                     with code.when(trace):
@@ -247,31 +242,33 @@ def emit_backward_pass(
     A layer's gradient has a row for the bias, then one for each input. Rows are padded to whole tiles.
     """
     target, stride = code.target, BACKWARD_ROW_COUNT // code.target.pack_size
-    activations, by_row, transposed = (_offset_array(scratch, scratch_stride * index) for index in (2, 3, 4))
+    activations, by_row, transposed = (
+        code.offset_array(scratch, scratch_stride * index) for index in (2, 3, 4)
+    )
     with code.loop(row_count, BACKWARD_ROW_COUNT) as row:
         chunk = _Chunk(row, (row_count - row).limit(">", BACKWARD_ROW_COUNT), row_count)
         with chunk.loop_tiles(code) as (tile, lane):
             inputs, depth = _Inputs(factors, factor_units, factor_coefficients), code.load_index(widths, 0)
-            _pack_inputs(code, inputs, tile, depth, _offset_array(scratch, lane * depth))
+            _pack_inputs(code, inputs, tile, depth, code.offset_array(scratch, lane * depth))
         starts = [code.create_index(0), code.create_index(0), trace_unit_count]
         with code.loop(layer_count + 1, 1, starts) as stage:
             depth, width = (code.load_index(widths, stage + index) for index in (0, 1))
             by_unit, outputs = (
-                _offset_array(scratch, ((stage + index) & 1) * scratch_stride) for index in (0, 1)
+                code.offset_array(scratch, ((stage + index) & 1) * scratch_stride) for index in (0, 1)
             )
             weight_start, gradient_start, trace_end = starts
             is_last = stage / layer_count
             with chunk.loop_tiles(code) as (tile, lane), code.loop(width, target.block_size) as unit:
                 trace_unit = tile.row / target.tile_size * trace_unit_count + trace_end - width + unit
-                arguments = _offset_array(trace, trace_unit * target.tile_lane_count)
+                arguments = code.offset_array(trace, trace_unit * target.tile_lane_count)
                 for offset in range(0, target.block_size * target.tile_lane_count, 16):
                     code.prefetch(arguments, offset)
                 block = _multiply_block(
                     code,
                     [code.create_constant(0)] * target.block_size,
                     depth / target.pack_size,
-                    _offset_array(weights, weight_start + unit * depth / target.pack_size),
-                    _offset_array(by_unit, lane * depth),
+                    code.offset_array(weights, weight_start + unit * depth / target.pack_size),
+                    code.offset_array(by_unit, lane * depth),
                 )
                 with code.when(is_last):
                     _store_plain(code, block, plain, tile, unit)
@@ -279,19 +276,19 @@ def emit_backward_pass(
                     block = _apply_slopes(code, block, arguments, activations, unit * stride + lane)
                     for index, pair in enumerate(block):
                         _store_by_row(code, pair, by_row, (unit + index) * stride + lane)
-                    _store_by_unit(code, block, _offset_array(outputs, lane * width), unit)
+                    _store_by_unit(code, block, code.offset_array(outputs, lane * width), unit)
             with code.when(is_last), chunk.loop_tiles(code) as (tile, lane):
                 inputs, masks = _Inputs(source, source_units, coefficients), tile.list_masks(code)
                 with code.loop(input_count) as unit:
                     pair = _load_inputs(code, inputs, tile, unit, masks)
                     _store_by_row(code, pair, activations, unit * stride + lane)
             height = is_last.compare("==", 0).select(width, input_count)
-            gradient = _offset_array(gradients, gradient_start)
+            gradient = code.offset_array(gradients, gradient_start)
             with code.when(stage):
                 _add_weight_gradient(code, chunk, activations, height, transposed, depth, gradient)
             gradient_start += stage.limit(">", 1) * height * _pad_tile(code, depth)
             with code.when(is_last - 1):
-                biases = _offset_array(gradients, gradient_start)
+                biases = code.offset_array(gradients, gradient_start)
                 _transpose_gradient(code, chunk, by_row, width, transposed, biases)
             starts[:] = (
                 weight_start + depth * width / target.pack_size,
@@ -359,11 +356,11 @@ def _add_weight_gradient(
             [(unit + index) * row_length + column + half * target.lane_count for half in (0, 1)]
             for index in range(target.block_size)
         ]
-        block = _add_block_products(
+        block = add_block_products(
             code,
             [[code.load(gradient, offset) for offset in pair] for pair in offsets],
             pack_count,
-            _offset_array(transposed, column * stride),
+            code.offset_array(transposed, column * stride),
             lambda pack, index: code.broadcast(activations, unit * stride + pack + index * stride),
         )
         for pair, pair_offsets in zip(block, offsets, strict=True):

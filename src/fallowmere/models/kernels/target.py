@@ -3,7 +3,7 @@
 from functools import cache
 from typing import NamedTuple
 
-MAX_BLOCK_SIZE = 8
+MAX_BLOCK_SIZE, MAX_TILE_SIZE = 8, 32
 BACKWARD_ROW_COUNT = 128  # The operands of this many rows stay in the second-level cache.
 ALIGNMENT_PADDING = 16  # The 32-bit elements of a cache line.
 
