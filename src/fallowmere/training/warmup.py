@@ -25,7 +25,8 @@ def load_model_kernels(settings: TrainingSettings, is_scoring: bool = True) -> N
         for name in ("likelihood", "table_sums"):
             load_kernel("row_code", name, detect_target(is_exact=True))
         if settings.algorithm == "default":
-            load_kernel("product_code", "triangular_product", detect_target(is_exact=True))
+            for name in ("triangular_product", "row_moments"):
+                load_kernel("product_code", name, detect_target(is_exact=True))
         if (settings.model, settings.algorithm) == ("full", "default") and (target := detect_int8_target()):
             load_kernel("dense_code", "forward_pass", target)
         if is_scoring:

@@ -27,6 +27,7 @@ import numpy as np
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.models.indices import Indices
 from fallowmere.models.kernels.loader import load_kernel
+from fallowmere.models.kernels.row_moments import compute_row_moments
 from fallowmere.models.kernels.target import detect_target
 
 MIN_LOG_PROBABILITY = -25.0  # Smaller probabilities would give subnormal products, which are slow.
@@ -224,9 +225,9 @@ class Likelihood:
             intercepts[:, 1:count] -= products.T
             intercepts[1:count, 1:count] += curved @ slopes.T
             mixed[1:count] -= curved
-        scaled = features * np.sqrt(curvatures)
-        information[:width, :width] += scaled @ scaled.T
-        information[:width, width:] += features @ mixed.T
+        moments, cross_moments = compute_row_moments(features, curvatures, mixed)
+        information[:width, :width] += moments
+        information[:width, width:] += cross_moments.T
 
     def predict_fraud_labels(self) -> tuple[Vector, Matrix]:
         """Return each row's log-odds of a fraud label, and each source's probability given such a label."""
