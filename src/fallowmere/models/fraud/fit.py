@@ -89,7 +89,8 @@ class PrivateFit:
     def split_parameters(self, parameters: Vector) -> list[Vector]:
         """Return the coefficients, of which the bias is the last, the intercepts f, and the intercepts l."""
         end = len(parameters) - len(self.sources)
-        return np.split(parameters, [end - len(self.sources) - 1, end])
+        start = end - len(self.sources) - 1
+        return [parameters[:start], parameters[start:end], parameters[end:]]
 
     def compute_head_logits(self, outputs: Outputs, parameters: Vector) -> Vector:
         """Return z under the private `parameters`."""

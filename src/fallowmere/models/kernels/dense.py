@@ -192,13 +192,12 @@ class DenseKernels:
         if factors.shape[1] != row_count or geometry.widths[1:-1] != widths[:0:-1]:
             raise ValueError(f"output_gradient does not match the forward pass of {row_count} rows")
         shapes = [(1 + depth, self._target.pad_tile(width)) for depth, width in pairwise(widths)][::-1]
-        # The units beyond an operand's width are multiplied too, and must not be subnormal numbers.
         scratch_stride = self._target.pad_tile(max(*geometry.widths, widths[0])) * BACKWARD_ROW_COUNT
         scratch_stride //= self._target.pack_size
-        scratch, gradients = (
-            np.zeros(size + ALIGNMENT_PADDING, np.float32)
-            for size in (_BACKWARD_OPERAND_COUNT * scratch_stride, sum(map(math.prod, shapes)))
-        )
+        scratch = _allocate(_BACKWARD_OPERAND_COUNT * scratch_stride)
+        # The last two operands are read beyond their widths, where subnormal numbers would be slow.
+        scratch[-2 * scratch_stride - ALIGNMENT_PADDING :] = 0
+        gradients = np.zeros(sum(map(math.prod, shapes)) + ALIGNMENT_PADDING, np.float32)
         plain = np.empty((geometry.widths[-1], row_count), np.float32)
         self._get_kernel("backward_pass")(
             factors,
