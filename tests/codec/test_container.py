@@ -62,3 +62,9 @@ def test_corrupt_blob_raises_only_container_error():
 def test_object_arrays_are_not_serialized():
     with pytest.raises(msgspec.ValidationError):
         pack_container(Header(0), group={"x": np.array([object()])})
+
+
+def test_unset_fields_of_a_later_release_change_no_byte():
+    fields = [("round", int), *((f"field_{index}", object, msgspec.UNSET) for index in range(20))]
+    earlier, later = (msgspec.defstruct("Header", fields[:count]) for count in (1, len(fields)))
+    assert pack_container(earlier(3)) == pack_container(later(3))

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import Buffer
 
-CONTAINER_FORMAT_VERSION = 2
+# Version 3 is only for a state delta with recurrences, of which a reader of version 2 would miss arrays.
+DEFAULT_FORMAT_VERSION, CONTAINER_FORMAT_VERSION = 2, 3
 CONTAINER_MAGIC = b"FMBL"
 _PREFIX = struct.Struct("<4sIQ")
 _ALIGNMENT = 64
@@ -39,18 +40,21 @@ class _Index(msgspec.Struct, frozen=True):
     arrays: list[_ArrayEntry]
 
 
-def pack_container(header: msgspec.Struct, **groups: Mapping[str, NDArray[Any]]) -> memoryview:
+def pack_container(
+    header: msgspec.Struct, version: int = DEFAULT_FORMAT_VERSION, /, **groups: Mapping[str, NDArray[Any]]
+) -> memoryview:
     """Serialize `header` and groups of named arrays, preserving their order."""
     entries = [
         msgspec.convert((group, name, array.dtype.str, array.shape), _ArrayEntry)
         for group, arrays in groups.items()
         for name, array in arrays.items()
     ]
-    raw_header = msgspec.Raw(msgspec.msgpack.encode(header))
+    # msgspec gives a type with over 15 fields a longer prefix, even if some are unset. A new field must not
+    # change the bytes of the earlier rounds that the audit recomputes.
+    fields = msgspec.msgpack.decode(msgspec.msgpack.encode(header), type=dict[str, msgspec.Raw])
+    raw_header = msgspec.Raw(msgspec.msgpack.encode(fields))
     index = msgspec.msgpack.encode(_Index(type(header).__name__, raw_header, list(groups), entries))
-    parts = [
-        np.frombuffer(_PREFIX.pack(CONTAINER_MAGIC, CONTAINER_FORMAT_VERSION, len(index)) + index, np.uint8)
-    ]
+    parts = [np.frombuffer(_PREFIX.pack(CONTAINER_MAGIC, version, len(index)) + index, np.uint8)]
     offset = parts[0].nbytes
     for entry in entries:
         array = groups[entry.group][entry.name]

@@ -26,6 +26,7 @@ from fallowmere.protocol.settings import (
     DEFAULT_COHORT_SIZE,
     FULL_BUDGET_BYTES,
 )
+from fallowmere.recurrences import Recurrences
 from fallowmere.stages.bilevel import BilevelServer
 from fallowmere.stages.candidates import list_table_widths
 from fallowmere.stages.conversion import ConversionServer, convert_arrays
@@ -66,6 +67,7 @@ from fallowmere.training.state_deltas import (
     StateHeader,
     decode_delta,
     encode_delta,
+    omit_derived_arrays,
 )
 from fallowmere.training.views import View, ViewHeader
 from fallowmere.training.warm_start import (
@@ -167,7 +169,7 @@ class ServerTrainer:
                 arrays |= create_parent_arrays(export, learner.algorithm, arrays)
             if baseline is not None:
                 arrays |= create_baseline_arrays(baseline, self._settings, self._schema)
-            return self._create_result(state, create_snapshot(header, arrays, scaling), stage, {})
+            return self._create_result(state, create_snapshot(header, arrays, scaling), stage, {}, {})
 
     def load_state(
         self,
@@ -253,7 +255,8 @@ class ServerTrainer:
                 metrics |= report_repeated_sum(state.stage, result.next_stage, result.is_applied)
             if header.masking and header.masking.abandoned_count:
                 metrics[ABANDONED_COUNT_METRIC] = float(header.masking.abandoned_count)
-            return self._create_result(state, delta, result.next_stage, metrics)
+            recurrences = stored_header.recurrences if stored_header else self._list_recurrences(state)
+            return self._create_result(state, delta, result.next_stage, metrics, recurrences or {})
 
     def skip_round(
         self,
@@ -275,6 +278,12 @@ class ServerTrainer:
 
     def _get_algorithm(self, header: StateHeader) -> Algorithm:
         return self._learner.resize(header.dimensions).algorithm
+
+    def _list_recurrences(self, state: ServerState) -> Recurrences:
+        algorithm = self._get_algorithm(state.header)
+        if isinstance(state.stage, TrainingState) and isinstance(algorithm, Fallowmere):
+            return algorithm.list_recurrences(state.get_arrays())
+        return {}
 
     def _convert_arrays(self, header: StateHeader, arrays: Arrays) -> Arrays:
         return convert_arrays(self._get_algorithm(header), arrays) if header.needs_conversion else arrays
@@ -354,13 +363,19 @@ class ServerTrainer:
             is_snapshot=False,
             needs_conversion=False,
             zero_sizes={},
+            recurrences=UNSET,
             probe_scores=self._probe.complete_scores(state.header.probe_scores),
             stage=stage,
             round_count=round_count or UNSET,
         )
 
     def _create_result(
-        self, state: ServerState, delta: StateDelta, stage: StageState, metrics: _Metrics
+        self,
+        state: ServerState,
+        delta: StateDelta,
+        stage: StageState,
+        metrics: _Metrics,
+        recurrences: Recurrences,
     ) -> RoundResult:
         """Complete `delta` with the layout and the view of the next round, which belongs to `stage`."""
         header, scaling = delta.header, delta.scaling or state.scaling
@@ -389,9 +404,9 @@ class ServerTrainer:
             )
             metrics = metrics | describe_next_round(stage, arrays)
         header = replace(header, layout=layout, view_digests=publication.array_digests)
-        blob = encode_delta(dataclasses.replace(delta, header=header, backlogs=publication.backlogs))
+        delta = dataclasses.replace(delta, header=header, backlogs=publication.backlogs)
         return RoundResult(
-            blob,
+            encode_delta(omit_derived_arrays(delta, state.get_arrays(), recurrences)),
             header.is_snapshot,
             publication.blob,
             publication.parts,

@@ -130,7 +130,7 @@ class ServerState:
     def _replace_arrays(self, delta: StateDelta) -> Arrays:
         """Return the arrays with those that `delta` replaces. The targets of its rows are writable."""
         delta.header.check_parent(self.round)
-        replaced = delta.arrays | {
+        replaced = delta.compute_arrays(self._arrays.__getitem__) | {
             name: allocate_table(size) for name, size in delta.header.zero_sizes.items()
         }
         for name in delta.rows:

@@ -82,6 +82,7 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.bilevel.segments import Changes, Dense, SparseRows
+from fallowmere.recurrences import Recurrences
 
 VIEW_DIRECTION_BITS = 2
 WARM_ROUNDS = 20
@@ -229,6 +230,10 @@ class Fallowmere:
     def prepare_server(self, state: Arrays) -> None:
         """Shorten the next `update_server`, whose result stays the same, before its sums exist."""
         server.prepare_transforms(unpack_state(ServerState, state), self._create_round(state, {}, 0))
+
+    def list_recurrences(self, state: Arrays) -> Recurrences:
+        """Return how arrays of the `update_server` after `state` usually follow from its other arrays."""
+        return server.list_recurrences(self._settings, int(get_scalar(state, "round")))
 
     def update_server(
         self, state: Arrays, sums: Segments, contributor_count: int

@@ -47,6 +47,7 @@ from fallowmere.bilevel.default.weighting import update_weighting
 from fallowmere.bilevel.optimizers import clip_in_place, update_average
 from fallowmere.bilevel.problem import CORRECTION, EFFECTS, EMBEDDING, ENCODER, Arrays, Vector
 from fallowmere.bilevel.segments import RowValues
+from fallowmere.recurrences import Recurrences
 
 STEP_SHARES = {CORRECTION: 0.5}
 CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank's trusted frauds.
@@ -242,9 +243,13 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
     return replace(state, point=point, momentum=momentum, step_size=step_size)
 
 
+def _get_average_decay(round_index: int) -> float:
+    return round_index / (round_index + AVERAGE_POWER)
+
+
 def keep_best_average(state: ServerState, current: Round) -> ServerState:
     """Update the moving average of the point, and keep it unless the validation loss has risen."""
-    average = update_average(state.average, state.point, state.round / (state.round + AVERAGE_POWER))
+    average = update_average(state.average, state.point, _get_average_decay(state.round))
     stopping = update_stopping(
         state.stopping,
         current.sums[VALIDATION],
@@ -297,6 +302,16 @@ def prepare_transforms(state: ServerState, current: Round) -> None:
     if not is_refresh_round(state.round):
         damping = current.settings.options.damping
         decompose_curvature(layout, state.curvature.factors, state.precisions, damping)
+
+
+def list_recurrences(settings: Settings, round_index: int) -> Recurrences:
+    """Return the operations by which `TRANSFORMS` derive three arrays from the step, to shorten a delta."""
+    step, velocity, decay = "momentum/step", "momentum/velocity", settings.options.momentum
+    return {
+        velocity: ((velocity, decay), (step, 1.0)),
+        "point": ((velocity, decay), (step, -1.0), ("point", 1.0)),
+        "average": (("average", -1.0), ("point", 1 - _get_average_decay(round_index)), ("average", 1.0)),
+    }
 
 
 def compute_table_changes(state: ServerState, arrays: Arrays, current: Round) -> dict[str, RowValues]:
