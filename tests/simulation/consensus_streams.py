@@ -18,7 +18,7 @@ from fallowmere.hashing import compute_digest
 from fallowmere.masking.keys import AnnouncedKey, decode_envelope, derive_holder_key, encode_envelope
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.sealing import SkipRound
-from fallowmere.masking.seals import Release
+from fallowmere.masking.seals import ReleaseRefusal
 from fallowmere.masking.verification import PayloadOpener, Rejection, Verifier
 from fallowmere.protocol.records import Contribution
 from fallowmere.replication.errors import PeerError
@@ -48,8 +48,8 @@ class _ObservedHolder(LocalHolder):
         self._on_release = on_release
 
     async def release_masks(self, request):
-        if isinstance(answer := await super().release_masks(request), Release):
-            self._on_release(request.round.context_digest, answer.seal_digest)
+        if not isinstance(answer := await super().release_masks(request), ReleaseRefusal):
+            self._on_release(request.round.context_digest, request.release.seal_digest)
         return answer
 
 

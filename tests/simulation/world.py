@@ -211,13 +211,7 @@ class World:
             self.history.releases.append(Release(context.run_id, context.round, banks, payloads))
             return sum_masks(key_holder, envelopes, seed_indices)
 
-        def prepare_sums(key_holder, envelopes, seed_indices):
-            # This returns no sum, and may be for a seal that is never acknowledged.
-            sum_masks(key_holder, envelopes, seed_indices)
-
-        stack.enter_context(
-            mock.patch.multiple(KeyHolder, sum_masks=record_release, prepare_sums=prepare_sums)
-        )
+        stack.enter_context(mock.patch.object(KeyHolder, "sum_masks", record_release))
         for module in _PATCHED_MODULES:
             for name in replacements.keys() & vars(module).keys():
                 stack.enter_context(mock.patch.object(module, name, replacements[name]))

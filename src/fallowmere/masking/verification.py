@@ -19,6 +19,8 @@ from fallowmere.masking.envelopes import (
 )
 from fallowmere.masking.layout import MaskedPayload
 from fallowmere.masking.mask_opener import MaskOpener, OpeningTask
+from fallowmere.masking.prepared_release import PreparedRelease
+from fallowmere.masking.seals import Release, Seal
 from fallowmere.masking.seeds import list_requested_seeds
 
 PAYLOAD_INDEX = -1
@@ -113,15 +115,18 @@ class KeyHolder:
             envelope.bank, digest, [{index: seeds[index] for index in group} for group in groups]
         )
 
-    def prepare_sums(self, envelopes: Sequence[Envelope], seed_indices: Iterable[int]) -> None:
-        """Do the work of `sum_masks` without returning a sum, or raise `EnvelopeError`."""
-        self.sum_masks(envelopes, seed_indices)
+    def prepare_sums(self, seal: Seal, seed_indices: Iterable[int]) -> PreparedRelease:
+        """Do the work of `sum_masks` without disclosing a sum, or raise `EnvelopeError`."""
+        return PreparedRelease(Release(seal.digest, self._add_masks(seal.envelopes, seed_indices)))
 
     def sum_masks(self, envelopes: Sequence[Envelope], seed_indices: Iterable[int]) -> dict[int, bytes]:
         """Return the sum of the masks of `envelopes` for each seed, or raise `EnvelopeError`.
 
         Only `release.ReleaseRule` may decide to call this.
         """
+        return self._add_masks(envelopes, seed_indices)
+
+    def _add_masks(self, envelopes: Sequence[Envelope], seed_indices: Iterable[int]) -> dict[int, bytes]:
         all_seeds = [(envelope.bank, self._get_seeds(envelope)) for envelope in envelopes]
         return {
             index: self.opener.totals[index].encode_sum([(bank, seeds[index]) for bank, seeds in all_seeds])

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from fallowmere.coordinator.masking.messages import (
     ForwardedOpenings,
     HolderKeys,
+    MaskAnswer,
     MaskRequest,
     OpeningAnswer,
     OpeningRequest,
@@ -25,6 +25,7 @@ from fallowmere.events import log_event
 from fallowmere.masking.envelopes import EnvelopeError
 from fallowmere.masking.keys import AnnouncedKey, CertifiedEnvelope, decode_envelope
 from fallowmere.masking.mask_opener import OpeningTask
+from fallowmere.masking.prepared_release import PreparedRelease
 from fallowmere.masking.release import CaughtUp, ReleaseRule, RoundStored
 from fallowmere.masking.seals import Release, ReleaseRefusal, ReleaseRequest, RoundSecret, Seal
 from fallowmere.masking.seeds import list_requested_seeds
@@ -66,6 +67,7 @@ class _HeldRound:
     Attributes:
         latest_request: The leader's latest, which shows who leads.
         worker: Opens the masks, once it has prepared this round and until it fails.
+        prepared: What the latest `prepare_release` has encrypted.
     """
 
     def __init__(self, secret: RoundSecret, key: X25519PrivateKey, verifier: BankKeyVerifier) -> None:
@@ -76,6 +78,7 @@ class _HeldRound:
         self._openings: dict[tuple[bytes, int], list[Opening]] = {}
         self._submissions: dict[tuple[bytes, int], _Submission] = {}
         self.worker: MaskWorker | None = None
+        self.prepared: PreparedRelease | None = None
         self._has_worker_totals = False
         self._verifier = verifier
         self._bank_keys: dict[str, Ed25519PublicKey] = {}
@@ -131,12 +134,18 @@ class _HeldRound:
         assert answer is not None
         return answer
 
-    def prepare_release(self, seal: Seal, leader_index: int) -> None:
+    def prepare_release(self, seal: Seal, leader_index: int) -> bytes:
         holder = self._get_holder()
         indices = list_requested_seeds(holder.context.replica_count, holder.replica_index, leader_index)
-        # An envelope that it has not opened yet is left to the release.
-        with suppress(EnvelopeError):
-            holder.prepare_sums(seal.envelopes, indices)
+        try:
+            prepared = holder.prepare_sums(seal, indices)
+        except EnvelopeError:
+            # An envelope that it has not opened yet is left to the release.
+            return b""
+        if holder.replica_index == leader_index:
+            return b""
+        self.prepared = prepared
+        return prepared.encrypt_sums()
 
     def prepare_openings(self) -> None:
         self._get_holder().opener.check.draw_sample()
@@ -209,14 +218,15 @@ class LocalHolder:
         answer = await _open_envelopes(held, request)
         return request.leader_index, ForwardedOpenings(request.round.context_digest, answer.openings)
 
-    async def prepare_release(self, notice: SealNotice) -> None:
-        """Compute the mask sums of a seal that is not acknowledged yet. Nothing leaves this process."""
-        if held := self._find_round(notice.round):
-            seal = await self._wait_for_value(partial(held.find_seal, notice.seal_digest), "seal")
-            await held.load_worker_totals()
-            await _compute_in_thread(held, held.prepare_release, seal, notice.leader_index)
+    async def prepare_release(self, notice: SealNotice) -> bytes:
+        """Compute the mask sums of a seal that is not acknowledged yet. A follower returns them encrypted."""
+        if (held := self._find_round(notice.round)) is None:
+            return b""
+        seal = await self._wait_for_value(partial(held.find_seal, notice.seal_digest), "seal")
+        await held.load_worker_totals()
+        return await _compute_in_thread(held, held.prepare_release, seal, notice.leader_index)
 
-    async def release_masks(self, request: MaskRequest) -> Release | ReleaseRefusal:
+    async def release_masks(self, request: MaskRequest) -> MaskAnswer:
         """Return this holder's mask sums, after logging that it does."""
         reference, digest = request.round, request.release.seal_digest
         held = await self._get_round(reference)
@@ -240,6 +250,8 @@ class LocalHolder:
         held.worker = None
         if self._rounds.get(reference.run_id) is held:
             del self._rounds[reference.run_id]
+        if request.accepts_key and held.prepared and isinstance(answer, Release):
+            return held.prepared.shorten_answer(answer)
         return answer
 
     def _load_key(self) -> AnnouncedKey:

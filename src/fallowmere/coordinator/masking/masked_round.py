@@ -22,6 +22,7 @@ from fallowmere.masking.abandonment import (
 )
 from fallowmere.masking.keys import decode_envelope, decode_masking
 from fallowmere.masking.masked_sum import MaskedSum
+from fallowmere.masking.prepared_release import ReleaseKey, decrypt_release
 from fallowmere.masking.sealing import (
     MergeTotal,
     ReleaseTimedOut,
@@ -89,6 +90,7 @@ class MaskedRound:
         self._queues: dict[str, dict[bytes, None]] = {name: {} for name in capable_names}
         self._is_collecting = action is None
         self._written_seal: Seal | None = None
+        self._ciphertexts: dict[str, bytes] = {}
         self._changes = Signal()
         self.abandonment = action if isinstance(action, SkipRound) else self._judge_round()
 
@@ -161,17 +163,19 @@ class MaskedRound:
         indices = frozenset(index for index, name in enumerate(self._names) if name in names)
         request = self._sealer.handle_event(SealAcknowledged(indices))
         assert isinstance(request, ReleaseRequest)
-        result = await self._collect_masks(MaskRequest(self._reference, request))
+        result = await self._collect_masks(request)
         if isinstance(result, MergeTotal):
             log_event("round_unmasked", **fields)
         return result
 
-    async def _collect_masks(self, request: MaskRequest) -> MergeTotal | SkipRound:
+    async def _collect_masks(self, request: ReleaseRequest) -> MergeTotal | SkipRound:
         answers: list[Release | ReleaseRefusal] = []
         pending_names = set(self._queues)
 
         async def request_masks(name: str) -> None:
-            answers.append(await self._directory.call_holder(name, lambda item: item.release_masks(request)))
+            answers.append(
+                await self._fetch_release(name, MaskRequest(self._reference, request, accepts_key=True))
+            )
             pending_names.remove(name)
             self._changes.notify()
 
@@ -189,6 +193,16 @@ class MaskedRound:
             for task in tasks:
                 task.cancel()
         return action
+
+    async def _fetch_release(self, name: str, request: MaskRequest) -> Release | ReleaseRefusal:
+        answer = await self._directory.call_holder(name, lambda holder: holder.release_masks(request))
+        if not isinstance(answer, ReleaseKey):
+            return answer
+        # The ciphertext has left before the key, but on another connection. If that broke, the repeated
+        # preparation has another ciphertext or none.
+        await self._changes.wait_until(lambda: name in self._ciphertexts)
+        release = decrypt_release(self._ciphertexts[name], answer)
+        return release or await self._fetch_release(name, MaskRequest(request.round, request.release))
 
     async def _stream_envelopes(self, name: str, tasks: asyncio.TaskGroup) -> None:
         queue, slots = self._queues[name], asyncio.Semaphore(MAX_OPEN_REQUEST_COUNT)
@@ -212,11 +226,14 @@ class MaskedRound:
             tasks.create_task(request_openings(OpeningRequest(self._reference, self._leader_index, batch)))
 
     async def _announce_seal(self, name: str) -> None:
-        """Let `name` add its masks while the acknowledgement and the request for them are on their way."""
+        """Let `name` add and send its encrypted masks while the seal's acknowledgement is on its way."""
         while (seal := self._written_seal) is None:
             await self._changes.next_change.wait()
         notice = SealNotice(self._reference, self._leader_index, seal.digest)
-        await self._directory.call_holder(name, lambda holder: holder.prepare_release(notice))
+        self._ciphertexts[name] = await self._directory.call_holder(
+            name, lambda holder: holder.prepare_release(notice)
+        )
+        self._changes.notify()
 
     def _list_available_names(self) -> list[str]:
         capable_names = self._directory.list_capable_names(self._holders)

@@ -5,6 +5,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from fallowmere.masking.keys import AnnouncedKey
+from fallowmere.masking.prepared_release import ReleaseKey
 from fallowmere.masking.seals import Release, ReleaseRefusal, ReleaseRequest
 from fallowmere.masking.verification import Opening, Rejection
 
@@ -55,10 +56,14 @@ class SealNotice(Struct, frozen=True):
 
 
 class MaskRequest(Struct, frozen=True):
-    """Asks for the mask sums of an acknowledged seal."""
+    """Asks for the mask sums of an acknowledged seal. With `accepts_key`, a `ReleaseKey` may replace them."""
 
     round: RoundReference
     release: ReleaseRequest
+    accepts_key: bool = False
+
+
+MaskAnswer = Release | ReleaseKey | ReleaseRefusal
 
 
 class HolderApi(Protocol):
@@ -70,8 +75,8 @@ class HolderApi(Protocol):
     async def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
         """Return the holder's part of the envelopes' checks, once its disk has the round's secret."""
 
-    async def prepare_release(self, notice: SealNotice) -> None:
-        """Shorten a later `release_masks`, once the holder's disk has the seal."""
+    async def prepare_release(self, notice: SealNotice) -> bytes:
+        """Return the ciphertext of a `PreparedRelease` or no bytes, once the holder's disk has the seal."""
 
-    async def release_masks(self, request: MaskRequest) -> Release | ReleaseRefusal:
+    async def release_masks(self, request: MaskRequest) -> MaskAnswer:
         """Return the holder's mask sums, once it has caught up and its disk has the seal."""

@@ -17,13 +17,13 @@ from fallowmere.coordinator.masking.messages import (
     ForwardedOpenings,
     HolderApi,
     HolderKeys,
+    MaskAnswer,
     MaskRequest,
     OpeningAnswer,
     OpeningRequest,
     SealNotice,
 )
 from fallowmere.masking.envelopes import EnvelopeError
-from fallowmere.masking.seals import Release, ReleaseRefusal
 from fallowmere.protocol.messages import ForwardedEnvelopes
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.replication.errors import PeerError
@@ -50,13 +50,13 @@ class _RemoteHolder:
     async def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
         return msgspec.msgpack.decode(await self._post_request("openings", request), type=OpeningAnswer)
 
-    async def release_masks(self, request: MaskRequest) -> Release | ReleaseRefusal:
+    async def release_masks(self, request: MaskRequest) -> MaskAnswer:
         encoded = await self._post_request("releases", request)
-        answer: Release | ReleaseRefusal = msgspec.msgpack.decode(encoded, type=Release | ReleaseRefusal)
+        answer: MaskAnswer = msgspec.msgpack.decode(encoded, type=MaskAnswer)
         return answer
 
-    async def prepare_release(self, notice: SealNotice) -> None:
-        await self._post_request("preparations", notice)
+    async def prepare_release(self, notice: SealNotice) -> bytes:
+        return msgspec.msgpack.decode(await self._post_request("preparations", notice), type=bytes)
 
     async def send_openings(self, forwarded: ForwardedOpenings) -> None:
         await self._post_request("forwarded-openings", forwarded)
