@@ -13,12 +13,11 @@ preconditioner of K-FAC (Martens and Grosse, 2015) without access to a model's a
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.decompositions import invert_factor
+from fallowmere.bilevel.default.decompositions import cache_by_content, protect_array
 from fallowmere.bilevel.default.kronecker import (
     Factors,
     compute_second_moments,
@@ -33,6 +32,7 @@ from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
 from fallowmere.bilevel.optimizers import update_average
 from fallowmere.bilevel.problem import Arrays, Matrix, Vector
 from fallowmere.bilevel.segments import Dense, round_to_bfloat16
+from fallowmere.parallel import map_in_parallel
 
 DIRECTION, MOMENTS, SCALE = "direction", "moments", "moment_scale"
 DIRECTION_BITS, MOMENT_BITS = 4, 6
@@ -79,7 +79,14 @@ class Basis:
 
     def invert(self) -> "Basis":
         """Return the inverse map."""
-        return Basis(self.layout, [factors.transform(invert_factor) for factors in self.factors])
+        return Basis(self.layout, [factors.transform(np.linalg.inv) for factors in self.factors])
+
+
+@cache_by_content
+def invert_whiteners(layout: DenseLayout, whiteners: Vector) -> Basis:
+    """Return the read-only map from a whitened direction to the direction."""
+    inverse = Basis.unpack(layout, whiteners).invert()
+    return Basis(layout, [factors.transform(protect_array) for factors in inverse.factors])
 
 
 def is_refresh_round(round_index: int) -> bool:
@@ -193,13 +200,12 @@ def _compute_whitener(factor: Matrix, damping: float) -> Matrix:
 
 
 def _create_state(layout: DenseLayout, packed_factors: Vector, damping: float) -> CurvatureState:
-    factors = [
-        pair.transform(partial(_repair_factor, damping=damping))
-        for pair in unpack_symmetric(packed_factors, layout.shapes)
-    ]
-    whiteners = [pair.transform(partial(_compute_whitener, damping=damping)) for pair in factors]
-    variances = [
-        math.prod(map(compute_trace, pair)) for pair in map(Factors.change_basis, factors, whiteners)
-    ]
+    def whiten_factors(pair: Factors) -> tuple[Factors, Factors, float]:
+        pair = pair.transform(lambda factor: _repair_factor(factor, damping))
+        whitener = pair.transform(lambda factor: _compute_whitener(factor, damping))
+        return pair, whitener, math.prod(map(compute_trace, pair.change_basis(whitener)))
+
+    results = map_in_parallel(whiten_factors, unpack_symmetric(packed_factors, layout.shapes))
+    factors, whiteners, variances = zip(*results, strict=True)
     norms = np.sqrt(np.maximum(variances, 0.25), dtype=np.float32)
     return CurvatureState(pack_triangles(factors), pack_triangles(whiteners), norms)

@@ -1,44 +1,53 @@
-"""The server's matrix decompositions, which are most of a merge (journal/round-tail.md).
+"""Caches the server's matrix decompositions, which are most of a merge (journal/round-tail.md).
 
-The curvature changes in one round of four, so results are cached by the content of their input. The cache
-changes no bit of a result.
+The curvature changes in one round of four, and the leader computes what needs no sum while the banks work.
+The cache changes no bit of a result.
 """
 
 from collections.abc import Callable
-from functools import lru_cache
-from typing import TypeVar
+from dataclasses import dataclass, field
+from functools import lru_cache, wraps
+from typing import TypeVar, TypeVarTuple
 
 import numpy as np
 
 from fallowmere.bilevel.problem import Matrix
+from fallowmere.hashing import compute_digest
 
-# Above the number of factors of all networks that one leader trains at a time.
-_CACHED_FACTOR_COUNT = 96
+# Above the number of networks that one leader trains at a time.
+_CACHED_RESULT_COUNT = 6
 
+_Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
 
-def _cache_by_content(function: Callable[[Matrix], _Result]) -> Callable[[Matrix], _Result]:
-    @lru_cache(maxsize=_CACHED_FACTOR_COUNT)
-    def call_function(content: bytes, shape: tuple[int, ...], dtype: str) -> _Result:
-        return function(np.frombuffer(content, dtype).reshape(shape))
-
-    return lambda factor: call_function(factor.tobytes(), factor.shape, factor.dtype.str)
+@dataclass(frozen=True)
+class _Call:
+    description: tuple[object, ...]
+    compute_result: Callable[[], object] = field(compare=False)
 
 
-def _protect_array(array: Matrix) -> Matrix:
+def cache_by_content(function: Callable[[*_Arguments], _Result]) -> Callable[[*_Arguments], _Result]:
+    """Cache a `function` with a read-only result. Each argument is an array, or has a complete `repr`."""
+    get_result = lru_cache(_CACHED_RESULT_COUNT)(lambda call: call.compute_result())
+
+    @wraps(function)
+    def call_function(*arguments: *_Arguments) -> _Result:
+        result: _Result = get_result(
+            _Call(tuple(map(_describe_value, arguments)), lambda: function(*arguments))
+        )
+        return result
+
+    return call_function
+
+
+def protect_array(array: Matrix) -> Matrix:
+    """Make `array` read-only, and return it."""
     array.flags.writeable = False
     return array
 
 
-@_cache_by_content
-def invert_factor(factor: Matrix) -> Matrix:
-    """Return the read-only inverse of each block of `factor`."""
-    return _protect_array(np.linalg.inv(factor))
-
-
-@_cache_by_content
-def decompose_factor(factor: Matrix) -> tuple[Matrix, Matrix]:
-    """Return the read-only absolute eigenvalues and the eigenvectors of each block of `factor`."""
-    values, vectors = np.linalg.eigh(factor)
-    return _protect_array(np.abs(values)), _protect_array(vectors)
+def _describe_value(value: object) -> object:
+    if isinstance(value, np.ndarray):
+        return value.shape, value.dtype.str, compute_digest(value.ravel().view(np.uint8).data)
+    return repr(value)

@@ -16,10 +16,11 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.default.curvature import add_damping
-from fallowmere.bilevel.default.decompositions import decompose_factor
+from fallowmere.bilevel.default.decompositions import cache_by_content, protect_array
 from fallowmere.bilevel.default.kronecker import Factors, group_rows, unpack_symmetric
 from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
 from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, Matrix, Vector
+from fallowmere.parallel import map_in_parallel
 
 INITIAL_PRECISION = 10.0
 MIN_PRECISION, MAX_PRECISION = 8.0, 1e6
@@ -40,9 +41,10 @@ class _Spectrum(NamedTuple):
 
 def _decompose(factors: Factors, variances: Vector) -> _Spectrum:
     scales = group_rows(np.sqrt(variances)[:, None], *factors.left.shape[:2])
-    left_values, left_vectors = decompose_factor(scales * factors.left * scales.mT)
-    right_values, right_vectors = decompose_factor(factors.right)
-    return _Spectrum(Factors(left_vectors, right_vectors), np.outer(left_values, right_values))
+    left_values, left_vectors = np.linalg.eigh(scales * factors.left * scales.mT)
+    right_values, right_vectors = np.linalg.eigh(factors.right)
+    values = np.outer(np.abs(left_values), np.abs(right_values))
+    return _Spectrum(Factors(left_vectors, right_vectors).transform(protect_array), protect_array(values))
 
 
 def initialize_precisions(layout: DenseLayout) -> Vector:
@@ -56,15 +58,17 @@ def compute_prior_gradient(layout: DenseLayout, penalties: Vector, point: Vector
     return join_arrays([penalty[:, None] * weights for penalty, weights in pairs])
 
 
+@cache_by_content
 def decompose_curvature(
     layout: DenseLayout, factors: Vector, precisions: Vector, damping: float
 ) -> list[_Spectrum]:
     """Return the damped `factors` of each matrix in units of `precisions`. No sum of a round is needed."""
     pairs = zip(unpack_symmetric(factors, layout.shapes), layout.split_rows(precisions), strict=True)
-    return [
-        _decompose(pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(rows))
+    damped = [
+        (pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(rows))
         for pair, rows in pairs
     ]
+    return map_in_parallel(lambda item: _decompose(*item), damped)
 
 
 def solve_newton_step(
@@ -96,6 +100,7 @@ def solve_newton_step(
     return join_arrays(steps)
 
 
+@cache_by_content
 def update_precisions(
     precisions: Vector, layout: DenseLayout, factors: Vector, point: Vector, example_count: float
 ) -> Vector:
@@ -120,4 +125,4 @@ def update_precisions(
         optimum = (determined + POOLED_COUNT + selection_cost) / (squared_norms + POOLED_COUNT * mean_square)
         optimum = np.maximum(optimum, MIN_BLOCK_PRECISIONS.get(name, 0))
         results.append(optimum.clip(current / MAX_PRECISION_RATIO, current * MAX_PRECISION_RATIO))
-    return join_arrays(results).clip(MIN_PRECISION, MAX_PRECISION)
+    return protect_array(join_arrays(results).clip(MIN_PRECISION, MAX_PRECISION))

@@ -15,6 +15,7 @@ from fallowmere.bilevel.default.census import update_census
 from fallowmere.bilevel.default.curvature import (
     DIRECTION,
     Basis,
+    invert_whiteners,
     is_refresh_round,
     join_segments,
     update_curvature,
@@ -154,7 +155,7 @@ def track_disagreement(state: ServerState, current: Round) -> ServerState:
 def track_curvature(state: ServerState, current: Round) -> ServerState:
     """Update the Kronecker factors. The result's `direction` is not whitened until `whiten_direction`."""
     layout, curvature = current.settings.get_layout(state.block_sizes), state.curvature
-    inverse = Basis.unpack(layout, curvature.whiteners).invert()
+    inverse = invert_whiteners(layout, curvature.whiteners)
     if is_refresh_round(state.round):
         damping = current.settings.options.damping
         curvature = update_curvature(curvature, inverse, current.means, state.round, damping)
@@ -298,7 +299,7 @@ FROZEN_TRANSFORMS = (count_examples, track_disagreement, track_curvature, keep_b
 def prepare_transforms(state: ServerState, current: Round) -> None:
     """Cache the decompositions of the next `TRANSFORMS` that do not depend on `current.sums`."""
     layout, state = current.settings.get_layout(state.block_sizes), adapt_shared_prior(state, current)
-    Basis.unpack(layout, state.curvature.whiteners).invert()
+    invert_whiteners(layout, state.curvature.whiteners)
     if not is_refresh_round(state.round):
         damping = current.settings.options.damping
         decompose_curvature(layout, state.curvature.factors, state.precisions, damping)
