@@ -37,12 +37,16 @@ from fallowmere.transport.server import get_peer
 
 PATH_PREFIX = "/v1/holder"
 FORWARDING_TIMEOUT_SECONDS = 1.0
+# Cancelling a request closes its connection, and a later request then waits two round trips for a new one.
+# Every round abandons its requests to the slower followers, so those get this long to end.
+ABANDONED_REQUEST_SECONDS = 1.0
 
 
 class _RemoteHolder:
-    def __init__(self, url: str, session: aiohttp.ClientSession) -> None:
+    def __init__(self, url: str, session: aiohttp.ClientSession, sum_session: aiohttp.ClientSession) -> None:
         self._url = url
         self._session = session
+        self._sum_session = sum_session
 
     async def get_keys(self) -> HolderKeys:
         return msgspec.msgpack.decode(await self._post_request("keys", None), type=HolderKeys)
@@ -56,25 +60,55 @@ class _RemoteHolder:
         return answer
 
     async def prepare_release(self, notice: SealNotice) -> bytes:
-        return msgspec.msgpack.decode(await self._post_request("preparations", notice), type=bytes)
+        encoded = await self._post_request("preparations", notice, self._sum_session)
+        return msgspec.msgpack.decode(encoded, type=bytes)
 
     async def send_openings(self, forwarded: ForwardedOpenings) -> None:
         await self._post_request("forwarded-openings", forwarded)
 
-    async def _post_request(self, path: str, request: object) -> bytes:
+    async def _post_request(
+        self, path: str, request: object, session: aiohttp.ClientSession | None = None
+    ) -> bytes:
         url = f"{self._url}{PATH_PREFIX}/{path}"
+        task = asyncio.create_task(_fetch_answer(session or self._session, url, request))
         try:
-            async with self._session.post(url, data=msgspec.msgpack.encode(request)) as response:
-                await raise_for_refusal(response)
-                return await response.read()
-        except CONNECTION_ERRORS as error:
-            raise PeerError(f"request {url} failed: {type(error).__name__} {error}") from error
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            timer = asyncio.get_running_loop().call_later(ABANDONED_REQUEST_SECONDS, task.cancel)
+            task.add_done_callback(partial(_discard_answer, timer))
+            raise
+        return task.result()
+
+
+async def _fetch_answer(session: aiohttp.ClientSession, url: str, request: object) -> bytes:
+    try:
+        async with session.post(url, data=msgspec.msgpack.encode(request)) as response:
+            await raise_for_refusal(response)
+            return await response.read()
+    except CONNECTION_ERRORS as error:
+        raise PeerError(f"request {url} failed: {type(error).__name__} {error}") from error
+
+
+def _discard_answer(timer: asyncio.TimerHandle, task: asyncio.Task[bytes]) -> None:
+    timer.cancel()
+    if not task.cancelled():
+        task.exception()
 
 
 class KeyHolderService:
-    """The key holder of the coordinator `node`. `session` connects to the other coordinators."""
+    """The key holder of the coordinator `node`. The sessions connect to the other coordinators.
 
-    def __init__(self, node: NodeConfig, replica: Replica, session: aiohttp.ClientSession) -> None:
+    Mask sums have their own `sum_session`, so that each reuses the connection whose windows the previous
+    one has opened.
+    """
+
+    def __init__(
+        self,
+        node: NodeConfig,
+        replica: Replica,
+        session: aiohttp.ClientSession,
+        sum_session: aiohttp.ClientSession,
+    ) -> None:
         self._name = node.name
         self._replica = replica
         self._epoch: EpochMasking | None = None
@@ -82,7 +116,9 @@ class KeyHolderService:
         key_loader = CredentialLoader(node.credentials, partial(load_holder_key, node.credentials))
         self._local = LocalHolder(replica, key_loader.get_current, self._verifier)
         self._holders: dict[str, HolderApi] = {
-            config.name: self._local if config.name == node.name else _RemoteHolder(config.url, session)
+            config.name: self._local
+            if config.name == node.name
+            else _RemoteHolder(config.url, session, sum_session)
             for config in node.run.coordinators
         }
 
