@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fallowmere.coordinator.early_view import EarlyView
+from fallowmere.coordinator.early_view import MIN_EARLY_VIEW_BYTES, EarlyView
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.bank_messages import Enroll, Join
 from fallowmere.protocol.bank_session import BankSession
@@ -11,7 +11,7 @@ from fallowmere.protocol.session_actions import SendAssignment, SendEncryptedVie
 from fallowmere.protocol.view_encryption import decrypt_view
 from tests.protocol.script import RUN, start_round
 
-VIEW = b"the view of round 1"
+VIEW = b"the view of round 1".ljust(MIN_EARLY_VIEW_BYTES)
 DIGEST = compute_digest(VIEW)
 
 
@@ -53,11 +53,12 @@ def test_granted_bank_gets_the_ciphertext_once_and_the_key_with_its_assignment(s
     first, second = send_directive(script, early_view), send_directive(script, early_view)
     assert (first.view_key, second.view_key, second.encrypted_view) == (b"", b"", None)
     ciphertext = first.encrypted_view.ciphertext
-    assert VIEW not in ciphertext and "a" in script.cores["left"].list_selected_banks()
+    assert VIEW[:19] not in ciphertext and "a" in script.cores["left"].list_selected_banks()
     assert session.advance(script.now) == [SendEncryptedView(RUN, ciphertext)]
     assert session.advance(script.now) == idle_session.advance(script.now) == []
     script.commit(view=DIGEST)
-    assert send_directive(script, early_view, blobs={DIGEST: VIEW, "part": b""}).blobs == {"part": b""}
+    blobs = {DIGEST: VIEW, "large part": bytes(MIN_EARLY_VIEW_BYTES), "tiny part": b""}
+    assert send_directive(script, early_view, blobs=blobs).blobs == {"tiny part": b""}
     assert script.cores["left"].collectors[RUN].decrypted_view.content == VIEW
     assignment = get_assignment(script, session)
     assert assignment.blobs == () and decrypt_view(ciphertext, assignment.view_key) == VIEW

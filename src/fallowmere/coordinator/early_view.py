@@ -10,7 +10,7 @@ from fallowmere.protocol.messages import EncryptedView, Grant, RunDirective
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.view_encryption import KEY_BYTES, NONCE_BYTES, encrypt_view
 
-# A smaller view delays an assignment less than a further message to each bank costs.
+# A smaller blob delays an assignment less than a further message costs.
 MIN_EARLY_VIEW_BYTES = 16_000
 
 
@@ -38,5 +38,6 @@ class EarlyView:
         is_committed = directive.head is not None and directive.head.view == self._record.view
         if not is_committed or aggregator not in self._supplied_aggregators:
             return directive
-        blobs = {digest: blob for digest, blob in directive.blobs.items() if digest != self._record.view}
+        # Few of the granted banks lack the new parts, so the aggregator fetches those after the directive.
+        blobs = {digest: blob for digest, blob in directive.blobs.items() if len(blob) < MIN_EARLY_VIEW_BYTES}
         return replace(directive, blobs=blobs, view_key=self._key)

@@ -196,7 +196,7 @@ class RunDirective(Struct, frozen=True, kw_only=True):
         blobs: The small client blobs of `head` by digest, in one directive on each link.
         encrypted_view: That of the open round, in one directive while the round is being committed.
         view_key: With `head`, the key of the `encrypted_view` that the aggregator was sent for that round.
-            `blobs` then lacks the view.
+            `blobs` then has only tiny ones.
         proof: The leader's signature of the run's latest record, unless the aggregator has it from this link.
         challenge: The secret of the open round's checks, if it is masked. No bank may learn it.
         masking: If the open round is a retry, what replaces the `CommitRecord.masking` of its parent.
