@@ -20,6 +20,7 @@ CASES: dict[str, dict[str, Any]] = {
     "dropout": {"dropout_rate": 0.3},
     "slow_banks": {"slow_share": 0.1},
     "groups": {"has_groups": True},
+    "groups_uneven": {"has_groups": True, "is_uneven": True},
     "groups_dropout": {"has_groups": True, "dropout_rate": 0.3},
     "groups_slow_banks": {"has_groups": True, "slow_share": 0.1},
     "groups_of_120": {"has_groups": True, "cohort_size": 120},

@@ -303,3 +303,17 @@ def test_slow_first_rounds_do_not_lengthen_the_wait_for_a_straggler():
         planner.observe_round(["straggler"], ())
         wait_seconds.append(planner.get_wait_seconds("straggler", 5))
     assert wait_seconds[2:] == pytest.approx([1.2 * 1.1, 1.5 * 0.8])
+
+
+def test_extended_round_takes_one_slow_bank_of_a_host_that_has_a_bank_in_the_cohort():
+    planner = CohortPlanner(replace(POLICY, bank_count=100, cohort_size=40), random.Random(0), ())
+    planner.quorum_durations.add_sample(1.0)
+    slow_hosts = {"a": 1, "b": 1, "c": 100, "d": 100}
+    for bank, host in slow_hosts.items():
+        planner.observe_bank(bank, 2.0, host)
+    for host in range(1, 41):
+        planner.observe_bank(f"bank-{host}", 1.0, host)
+    for _ in range(2):
+        planner.observe_round(["bank-1", *slow_hosts], ["bank-1"])
+    cohorts = [planner.select_first_banks(number, lambda bank: True) for number in (8, 16)]
+    assert [sorted(filter(planner.is_slow, cohort)) for cohort in cohorts] == [list("acd"), list("bcd")]

@@ -32,6 +32,9 @@ UPLOAD_LAYOUT = UploadLayout((Segment("update", 103_000, 32, 1.0),), rotation_se
 PHASE_SECONDS = {RoundPhase.MERGE: 0.19, RoundPhase.STORE: 0.09}
 SLOWDOWN = 10
 TIME_SLICE_SECONDS = 0.05
+# The median computation, the deviation of its logarithm, and the share of it that fewer rows do not shorten.
+UNEVEN_SECONDS, UNEVEN_DEVIATION, FIXED_WORK_SHARE = 0.25, 0.22, 0.7
+SLOWEST_MACHINE_SLOWDOWN = 2.8
 FIRST_TIMED_ROUND = 10
 FAULT_ROUND = 40
 FAULT_SECONDS = 1e4
@@ -42,7 +45,8 @@ SERVER_FAULTS = ("kill", "pause", "cut", "inbound", "outbound", "cut_from_server
 class Workload:
     """`fault`, one of `SERVER_FAULTS`, strikes an aggregator during round `FAULT_ROUND` and lasts.
 
-    With `has_groups`, the runs select as masked ones do. Their uploads stay plain.
+    With `has_groups`, the runs select as masked ones do. Their uploads stay plain. With `is_uneven`, the
+    machines' speeds and the computations' times scatter as they did in the main job.
     """
 
     bank_count: int = 600
@@ -53,6 +57,7 @@ class Workload:
     run_count: int = 1
     has_groups: bool = False
     cohort_size: int | None = None
+    is_uneven: bool = False
 
 
 class ReferenceWorld(World):
@@ -85,6 +90,9 @@ class ReferenceWorld(World):
         self._workload = workload
         self._indexes = {bank: index for index, bank in enumerate(banks)}
         self._machine_loads = Counter()
+        self._machine_slowdowns = defaultdict(
+            lambda: rng.lognormvariate(0, UNEVEN_DEVIATION), {0: SLOWEST_MACHINE_SLOWDOWN}
+        )
         self._work_shares = defaultdict(WorkShareEstimator)
 
     async def compute_update(self, bank, max_seconds):
@@ -93,6 +101,10 @@ class ReferenceWorld(World):
             self._indexes[bank] // len(BANK_LINKS),
             work_share * self.rng.uniform(0.2, 0.35),
         )
+        if self._workload.is_uneven:
+            rows_factor = FIXED_WORK_SHARE + (1 - FIXED_WORK_SHARE) * work_share
+            noise = self.rng.lognormvariate(0, UNEVEN_DEVIATION)
+            remaining_seconds = UNEVEN_SECONDS * rows_factor * noise * self._machine_slowdowns[machine]
         slowdown = SLOWDOWN if bank in self.slow_banks else 1
         self._machine_loads[machine] += 1 / slowdown
         while remaining_seconds > 0:

@@ -33,7 +33,8 @@ MIN_LONG_WAIT_BANK_COUNT = 3
 INTERVAL_WAIT_FACTOR = 0.5
 # A slow bank that misses its round has no other chance soon, so its allowance is higher.
 SLOW_WORK_TIME_ALLOWANCE = 2.0
-# Banks that share a host are often slow because they compute at once. An extended round takes this many.
+# Banks that share a host are often slow because they compute at once. An extended round takes this many,
+# less the host's other banks in that round, but at least the host's equal share of the slow ones.
 MAX_SLOW_BANKS_PER_HOST = 2
 # An evaluation has one round for each sum, and the slowest banks tend to have most of its evidence. Without
 # spare banks, it waits for all: this multiple of the typical time to the quorum, for each scored model.
@@ -148,6 +149,8 @@ class CohortPlanner:
         def is_new(bank: str) -> bool:
             return bank not in banks and is_available(bank)
 
+        if extended_banks:
+            extended_banks = self._list_extended_banks(is_available, banks)
         banks += _rotate_banks(self._slow_banks, len(extended_banks), extended_banks.__contains__)
         slow_count = len(self._slow_banks) if self._awaits_all_banks else self._policy.quorum - len(banks)
         banks += _rotate_banks(self._slow_banks, slow_count, is_new)
@@ -250,15 +253,16 @@ class CohortPlanner:
     def _long_wait_seconds(self) -> float:
         return max(LONG_WAIT_FACTOR * self.quorum_durations.median_seconds, MIN_EXTENDED_WAIT_SECONDS)
 
-    def _list_extended_banks(self, is_available: Predicate) -> list[str]:
-        """Return the slow banks of the next extended round. With few hosts, each may have its equal share."""
+    def _list_extended_banks(self, is_available: Predicate, cohort: Iterable[str] = ()) -> list[str]:
+        """Return the slow banks that join `cohort` in the next extended round."""
         count, host_counts = self._extended_slow_count, Counter[int]()
-        host_limit = max(MAX_SLOW_BANKS_PER_HOST, math.ceil(count / max(len(set(self._hosts.values())), 1)))
+        equal_count = math.ceil(count / max(len(set(self._hosts.values())), 1))
+        loads = Counter(self._hosts.get(bank, 0) for bank in cohort)
 
         def fits_host(bank: str) -> bool:
             host = self._hosts[bank]
             host_counts[host] += 1
-            return not host or host_counts[host] <= host_limit
+            return not host or host_counts[host] <= max(MAX_SLOW_BANKS_PER_HOST - loads[host], equal_count)
 
         return list(islice(filter(fits_host, filter(is_available, self._slow_banks)), count))
 
