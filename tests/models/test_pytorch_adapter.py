@@ -200,3 +200,16 @@ def test_declared_bounds_hold_in_the_head(rows, share, expected_share):
 def test_invalid_bounds_are_refused(bounds, message):
     with pytest.raises(InputError, match=message):
         TorchModel(Encoder, MixtureHead, bounds=bounds)
+
+
+def test_sparse_embedding_has_the_gradients_of_a_dense_one(rows):
+    def create_sparse_encoder():
+        encoder = Encoder()
+        encoder.table = nn.Embedding(7, 2, sparse=True)
+        return encoder
+
+    models = create_model(), TorchModel(create_sparse_encoder, lambda: nn.Linear(4, 1))
+    dense, sparse = (
+        create_sample(model, rows).compute_train_gradient(draw_point(model, 0), 0) for model in models
+    )
+    np.testing.assert_array_equal(sparse[EMBEDDING], dense[EMBEDDING])

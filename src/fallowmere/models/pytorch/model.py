@@ -183,7 +183,12 @@ class TorchModel:
     def _create_network(self, seed: int) -> nn.Sequential:
         with _RNG_LOCK, torch.random.fork_rng(devices=[]):
             torch.manual_seed(seed)
-            return nn.Sequential(*(construct() for construct in self._constructors)).eval()
+            network = nn.Sequential(*(construct() for construct in self._constructors)).eval()
+        for module in network.modules():
+            if isinstance(module, nn.Embedding | nn.EmbeddingBag):
+                # The weights are views of one flat block, through which autograd passes no sparse gradient.
+                module.sparse = False
+        return network
 
     def _run_network(self, blocks: Tensors, rows: Rows) -> Tensor:
         parameters: Tensors = {}
