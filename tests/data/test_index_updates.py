@@ -212,9 +212,15 @@ def test_new_source_and_earlier_spellings_outlast_updates(bank):
 
 def test_appended_rows_can_change_the_meaning_of_earlier_text(tmp_path):
     bank = Bank(tmp_path, "one file")
-    bank.days[0] = replace_column(create_day(0), "amount", ["1.125"] * DAY_ROW_COUNT)
+
+    def create_text_day(day, amount):
+        # The other column proves the decimal point, until the amounts prove their own mark.
+        table = replace_column(create_day(day), SCHEMA.numeric[1], ["0.5"] * DAY_ROW_COUNT)
+        return replace_column(table, "amount", [amount] * DAY_ROW_COUNT)
+
+    bank.days[0] = create_text_day(0, "1.125")
     assert set(read_all_records(bank.update_cache())["numeric"][:, 0]) == {1.125}
-    bank.days[1] = replace_column(create_day(1), "amount", ["1.234.567"] * DAY_ROW_COUNT)
+    bank.days[1] = create_text_day(1, "1.234.567")
     assert set(read_all_records(bank.update_cache())["numeric"][:, 0]) == {1125, 1_234_567}
 
 

@@ -1,6 +1,5 @@
 """Expected failures in reading and splitting tables. Each asserts what a user would expect."""
 
-from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
@@ -10,18 +9,9 @@ import pytest
 
 from fallowmere.data.bank import BankData
 from fallowmere.data.encoding.scaling import SPLIT_VERSION, create_identity_scaling
-from fallowmere.errors import InputError
 from tests.data.test_stable_splits import ID_SCHEMA, ROW_COUNT, SCHEMA, create_columns, read_splits
-from tests.data.test_unified_spellings import encode_ids
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-
-
-def test_rounded_ids_without_a_fraction_are_refused_or_stay_distinct(tmp_path):
-    texts = [f"{float(value):.0f}" for value in range(10**18, 10**18 + 100_000, 101)]
-    with suppress(InputError):
-        distinct_count = len(set(encode_ids(tmp_path, texts)))
-        assert distinct_count == len(texts)
 
 
 def test_shifted_column_moves_no_held_out_row_of_a_table_without_id(tmp_path):

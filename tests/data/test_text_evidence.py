@@ -165,7 +165,6 @@ def test_three_decimals_with_evidence_are_fractions(tmp_path, separator, columns
     assert read_values(path, "amount")[0] == 12.5
 
 
-@pytest.mark.xfail(strict=True, reason="it is read like a table in memory, which has no declaration")
 def test_three_decimals_in_parquet_text_are_refused(tmp_path):
     with pytest.raises(InputError, match="thousands separator"):
         read_values(write_table(tmp_path, None, amount=["12.501", "7.342"]), "amount")

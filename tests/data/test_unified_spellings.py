@@ -2,8 +2,10 @@
 
 import datetime
 from decimal import Decimal
+from functools import partial
 from uuid import UUID
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -133,3 +135,45 @@ def test_ids_with_a_zero_fraction_are_refused_only_if_float64_rounded_them(tmp_p
     assert encode_ids(tmp_path, rounded[:1]) == [str(2**53 - 1)]
     with pytest.raises(InputError, match="float64 rounds ids"):
         encode_ids(tmp_path, rounded)
+
+
+def draw_long_ids(low, count=200):
+    return np.random.default_rng(0).integers(low, 2 * low, count).tolist()
+
+
+def read_id_column(tmp_path, ids, is_text, read):
+    pq.write_table(
+        pa.table({"x": [str(value) for value in ids] if is_text else ids}), tmp_path / "ids.parquet"
+    )
+    [batch] = read_batches(tmp_path / "ids.parquet", ["x"])
+    return read(batch, "x")
+
+
+ID_READERS = [encode_categories, partial(hash_categories, seed=0)]
+
+
+@pytest.mark.parametrize("read", ID_READERS)
+@pytest.mark.parametrize("is_text", [True, False])
+@pytest.mark.parametrize(
+    "ids", [draw_long_ids(2**53), draw_long_ids(10**18, 20), range(-(10**18), 100_000 - 10**18, 101)]
+)
+def test_rounded_ids_without_a_fraction_are_refused(tmp_path, ids, is_text, read):
+    with pytest.raises(InputError, match=r"column 'x', row 2: .*float64 rounds ids"):
+        read_id_column(tmp_path, [17, *(int(float(value)) for value in ids)], is_text, read)
+
+
+@pytest.mark.parametrize("is_text", [True, False])
+@pytest.mark.parametrize(
+    "ids",
+    [
+        draw_long_ids(2**53),
+        draw_long_ids(4 * 10**15),
+        [value << 22 | 5 << 12 for value in draw_long_ids(4 * 10**11)],
+        [value << 16 | 256 for value in draw_long_ids(2**44)],
+        [value * 10**8 for value in draw_long_ids(12 * 10**9)],
+        [2**60, 2**60 + 256, 2**60 + 512],
+    ],
+    ids=["random", "cards", "snowflake", "constant_suffix", "nanoseconds", "few"],
+)
+def test_exact_long_ids_are_accepted(tmp_path, ids, is_text):
+    assert len(read_id_column(tmp_path, ids, is_text, encode_categories)[0]) == len(ids)

@@ -40,7 +40,7 @@ def create_batches(table: pa.Table, numeric_names: Sequence[str]) -> Iterator[Ba
     def read_columns(names: Sequence[str]) -> Iterator[pa.RecordBatch]:
         return (batch.select([name for name in names if name in table.column_names]) for batch in batches)
 
-    marks, row_number = DecimalMarks(None, read_columns, numeric_names, TableFormat()), 1
+    marks, row_number = DecimalMarks(None, read_columns, numeric_names, TableFormat(), is_in_memory=True), 1
     for batch in batches:
         yield Batch(_PATH, batch, np.arange(row_number, row_number + len(batch)), marks)
         row_number += len(batch)

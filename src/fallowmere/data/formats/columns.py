@@ -12,7 +12,12 @@ from numpy.typing import NDArray
 
 from fallowmere.data.formats.tables import Batch
 from fallowmere.data.rows import ROUNDED_NULL_CODES, Spelling, hash_category
-from fallowmere.data.values.categories import check_float_texts, format_categories, is_uuid_type
+from fallowmere.data.values.categories import (
+    check_float_texts,
+    check_rounded_integers,
+    format_categories,
+    is_uuid_type,
+)
 from fallowmere.data.values.migration import format_version_one_categories
 from fallowmere.data.values.spellings import convert_times_to_utc, remove_format_characters, unify_spellings
 from fallowmere.data.values.text_numbers import TextValueError, parse_numbers
@@ -132,6 +137,8 @@ def encode_categories(
     """
     values, indices = _find_distinct_values(batch, name)
     with _translate_value_errors(batch, name, indices):
+        if spelling == Spelling.CURRENT:
+            check_rounded_integers(values)
         return next(islice(list_spellings(batch, name, values), spelling, None)), indices
 
 
@@ -169,6 +176,8 @@ def find_regular_texts(texts: pa.Array) -> NDArray[np.bool_]:
 
 def _hash_values(batch: Batch, name: str, values: pa.Array, seed: int, last: Spelling) -> NDArray[np.uint32]:
     """Return the hashes [`Spelling` up to `last`, value]. Only irregular values get their spellings."""
+    if last == Spelling.CURRENT:
+        check_rounded_integers(values)
     hashes, indices = np.empty((last + 1, len(values)), np.uint32), np.arange(len(values))
     if pa.types.is_integer(values.type) or values.type in (pa.string(), pa.large_string()):
         texts = pc.ascii_lower(values.cast(pa.string()).fill_null(""))

@@ -69,6 +69,7 @@ class DecimalMarks:
     Attributes:
         separator: That of a CSV file; None for Parquet.
         declared: A declared decimal mark holds for every column, and needs no evidence.
+        is_in_memory: Whether the table is no file, and so cannot have a declaration.
         column_marks: The decimal mark of each column for which a value has proved one.
         is_time: Whether each column that has had a value holds times.
         latest_results: The latest argument and result of `parse_numbers` for each column.
@@ -80,9 +81,10 @@ class DecimalMarks:
         read_columns: ColumnReader,
         numeric_names: Sequence[str],
         declared: TableFormat,
+        is_in_memory: bool = False,
     ) -> None:
         """Only the columns `numeric_names` are evidence for other columns."""
-        self.separator, self.declared = separator, declared
+        self.separator, self.declared, self.is_in_memory = separator, declared, is_in_memory
         self.column_marks: dict[str, str] = {}
         self.is_time: dict[str, bool] = {}
         self.latest_results: dict[str, tuple[pa.Array, pa.Array]] = {}
@@ -227,8 +229,8 @@ def _choose_mark(text: pa.Array, name: str, marks: DecimalMarks) -> str:
         return mark or "."
     if mark is None:
         is_padded = marks.has_value(name, PADDED_GROUP)
-        # A table in memory has no declaration, so a text column of a typed table may hold 1.125 as it is.
-        needs_proof = marks.separator != ";" and (is_padded or marks.separator is not None)
+        # A table in memory has no declaration, so its text column may hold 1.125 as it is.
+        needs_proof = marks.separator != ";" and (is_padded or not marks.is_in_memory)
         is_mixed = is_padded and marks.has_value(name, SHORT_INTEGER)
         if not is_mixed and (not needs_proof or marks.is_proved(".")):
             mark = marks.find_file_mark()
