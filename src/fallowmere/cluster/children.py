@@ -1,6 +1,7 @@
 """What the fork server's children do."""
 
 import fcntl
+import importlib
 import os
 from functools import partial
 from pathlib import Path
@@ -131,4 +132,7 @@ def serve_tasks(run_path: Path) -> None:
     run = load_run(run_directory.config_path)
     compile_kernels(run.training, run.schema)
     load_model_kernels(run.training)
+    # Every bank would import these at their first use.
+    for name in ("cryptography.hazmat.backends.openssl", "fallowmere.data.indexing.cache_builder"):
+        importlib.import_module(name)
     server.serve_requests()
