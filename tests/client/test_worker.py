@@ -28,7 +28,7 @@ from fallowmere.protocol.participant import Progress, add_pending
 from fallowmere.protocol.settings import RoundSettings
 from fallowmere.row_values import RowValues
 from fallowmere.training.views import ViewChanges, ViewDelta, ViewHeader
-from fallowmere.work_priority import Work, announce_work, priority_lock_path
+from fallowmere.work_priority import Work, announce_work, is_announced, priority_lock_path
 from tests.client.scripted_session import TIMEOUT_SECONDS, ScriptedBank, ScriptedChannel, wait_until
 from tests.support.records import create_record
 
@@ -207,3 +207,30 @@ async def test_computation_waits_for_a_first_export(tmp_path, monkeypatch, endin
                 channel.push(Cancellation(bank.run.id, RECORD.round + 1))
             await channel.wait_for_request(Decline)
     assert uploads.compute_upload.called == (ending != "round")
+
+
+@pytest.mark.parametrize("ending", ["computation", "assignment"])
+async def test_preparation_waits_for_the_computation_of_another_bank(tmp_path, monkeypatch, ending):
+    priority_lock_path.set(tmp_path / "priority.lock")
+    monkeypatch.setattr("fallowmere.client.worker.MAX_PREPARATION_DELAY_SECONDS", 10 * TIMEOUT_SECONDS)
+    monkeypatch.setattr("fallowmere.client.worker.is_announced", poll := mock.Mock(wraps=is_announced))
+    async with ScriptedBank(tmp_path) as bank:
+        run, proof, trainer = bank.run.id, bank.sign_record(RECORD), mock.Mock()
+        channel = ScriptedChannel(bank.charges, create_catch_up(bank, RECORD), Prefetch(run, proof))
+        bank.start_session(channel)
+        worker = bank.create_worker(preparing_trainer=trainer)
+        with (
+            mock.patch.object(worker, "_update_view"),
+            mock.patch.object(worker, "_views", round=-1),
+            mock.patch.object(worker, "_answer_assignment"),
+            ExitStack() as computation,
+        ):
+            computation.enter_context(announce_work(Work.ROUND))
+            bank.start_task(worker.run_rounds())
+            await wait_until(lambda: poll.call_count > 1)
+            assert not trainer.prepare_rounds.called
+            if ending == "computation":
+                computation.close()
+            else:
+                channel.push(Assignment(run, proof, 1, 0))
+            await wait_until(lambda: trainer.prepare_batches.called)

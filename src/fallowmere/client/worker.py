@@ -47,6 +47,8 @@ CANCELLATION_GRACE_SECONDS = 10.0
 _COMPUTATION_POLL_SECONDS = 0.5
 # A computation waits for first exports for at most this share of `rounds.timeout_seconds`.
 MAX_EXPORT_WAIT_SHARE = 1 / 8
+# A preparation waits this long at most for the computations of other runs and banks.
+MAX_PREPARATION_DELAY_SECONDS = 1.0
 # These only mean that the round goes on without the bank.
 _ROUTINE_REFUSALS = frozenset(
     {Reason.WRONG_BASE, Reason.ROUND_SEALED, Reason.STALE, Reason.INVALID_GRANT, Reason.REJECTED}
@@ -153,16 +155,20 @@ class Worker:
                     self._accept_round("view_prefetched", channel, statement, view=statement.view)
                     self._update_view(channel, statement, blobs)
                     await channel.send_request(messages.PrefetchAck(self.run.id))
-                    await self._prepare_rounds()
+                    await self._prepare_rounds(enrollment)
                 case messages.Assignment():
                     await self._answer_assignment(enrollment, notice, statement, blobs)
-                    await self._prepare_rounds()
+                    await self._prepare_rounds(enrollment)
                 case messages.Finished():
                     self._accept_round("work_received", channel, statement, model=statement.model)
                     return self._store_model(statement, get_signed_blob(blobs, statement.model))
 
-    async def _prepare_rounds(self) -> None:
+    async def _prepare_rounds(self, enrollment: Enrollment) -> None:
         """Expand the view's tables and fill the trainer's caches, before a round waits for that."""
+        deadline = time.monotonic() + MAX_PREPARATION_DELAY_SECONDS
+        # A prefetch arrives just when the cohort's banks on this machine begin to compute.
+        while is_announced(Work.ROUND) and not enrollment.has_open_assignment and time.monotonic() < deadline:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_SECONDS)
         view, trainer, progress = self._views.get_view(), self.preparing_trainer, self.progress
         if trainer is None:
             return
