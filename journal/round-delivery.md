@@ -29,6 +29,7 @@ with 6,171 assignments. The machines' clocks differ by tens of milliseconds, and
 | A receive window of 1 MB from the start | First uploads took 83, 177 and 325 ms on the three kinds of link, and later ones 42, 77 and 145. On loopback, Linux offered 65 to 91 kB until large segments had arrived. | See the second run |
 | Masked payloads of up to 1 MB are added in the event loop | In the thread, those of 686 kB took 24 ms (p90 110), against 3.5 ms (p90 5) for 383 kB in the loop | See the second run |
 | The first cohorts keep their groups, with staggered tenures | Round 3 had 66 banks without a view, round 7 had 72 new ones, and 140 banks prefetched on saturated machines | In a script of connecting banks, 51 to 25 banks without a view in round 3, and 167 to 62 upcoming ones |
+| Only as many banks prefetch as the present cohort needs | The list of upcoming banks kept the length that the first rounds' partial groups had given it | With 10,000 connecting banks in that script, 22,200 prefetches in 13 rounds became 9,800 with the previous change, and 4,300 with this one |
 | Until nine rounds are measured, a straggler's wait follows the latest time to the quorum | The median was still that of rounds 1 to 3, so rounds 5 and 6 waited 0.6 and 1.0 s for a few banks | 1.4 s of that job, by those two rounds' times |
 | An extended round counts a host's other banks before it adds slow ones | The last bank of such a round mostly shared two cores with two or three others | In virtual time with uneven machines, 0.947 to 0.905 s for such a round, and p99/p50 from 1.66 to 1.48; four seeds. The five slowest hosts keep 0.53 of a fair share. |
 

@@ -76,3 +76,10 @@ def test_fractional_turnover_is_not_rounded_up_for_each_upcoming_round():
     assert {len(upcoming) for _, upcoming in rounds[10:]} == {4}
     for (previous, upcoming), (cohort, _) in pairwise(rounds[10:]):
         assert cohort - previous <= upcoming
+
+
+def test_fewer_banks_are_upcoming_once_the_cohort_has_shrunk():
+    selector = Selector(random.Random(0), map(str, range(1000)))
+    selector.select_cohort(200)
+    selector.select_cohort(50)
+    assert len(selector.upcoming_banks) == 30

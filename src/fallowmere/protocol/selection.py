@@ -46,7 +46,7 @@ class Selector:
     ) -> None:
         self._rng = rng
         self._list_hosts = list_hosts
-        self._size = 0
+        self._size = self._upcoming_count = 0
         self._round_index = 0
         self._pass_index = 0
         self._entries: dict[str, _QueueEntry] = {}
@@ -59,8 +59,8 @@ class Selector:
 
     @property
     def upcoming_banks(self) -> tuple[str, ...]:
-        """The banks that join the cohort next, in order."""
-        return tuple(self._upcoming)
+        """The banks that join the cohort next, in order. A cohort that has shrunk needs fewer of them."""
+        return tuple(self._upcoming[: self._upcoming_count])
 
     def add_bank(self, bank: str) -> None:
         """Queue `bank` unless it is known."""
@@ -84,8 +84,8 @@ class Selector:
         # Of six groups, 1.2 join in a round. Rounding that up would send views to a whole cohort in vain.
         mean_turnover = size / TENURE_ROUND_COUNT
         turnover = joined_count if joined_count > math.ceil(mean_turnover) else mean_turnover
-        upcoming_count = min(math.ceil(LOOKAHEAD_ROUND_COUNT * turnover), size)
-        self._upcoming += self._dequeue_banks(upcoming_count - len(self._upcoming), is_available)
+        self._upcoming_count = min(math.ceil(LOOKAHEAD_ROUND_COUNT * turnover), size)
+        self._upcoming += self._dequeue_banks(self._upcoming_count - len(self._upcoming), is_available)
         return list(self._cohort)
 
     def extend_cohort(self, count: int, is_available: Predicate) -> list[str]:
