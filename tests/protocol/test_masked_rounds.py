@@ -232,3 +232,17 @@ def test_upload_whose_verdict_never_arrives_is_replaced():
     accept_uploads(script, spare)
     script.advance(1)
     assert script.seal and set(script.commit()) == {honest, spare}
+
+
+def test_upload_that_misses_the_batch_of_a_closing_round_is_checked_only_on_request():
+    script = start_checks(uploaders="ab")
+    while not script.cores["left"].collectors[RUN].directive.is_closing:
+        script.advance(0.05)
+    script.upload("c")
+    script.advance(0.05)
+    assert [check.evidence.bank for check in script.checks] == ["a", "b"]
+    script.advance(0.05)
+    accept_uploads(script, "bc")
+    script.machine.reject_upload(1, "a", "too large")
+    script.advance()
+    assert script.commit() == "bc"

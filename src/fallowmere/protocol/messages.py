@@ -135,7 +135,8 @@ class RunReport(Struct, frozen=True, kw_only=True):
         contributions: What it holds for that round.
         serials: The serial number of the certificate under which each contribution was uploaded.
         evidence: In a masked round, that of each contribution in the first report on a link that lists it,
-            and of those in the latest `RunDirective.missing_evidence`.
+            unless it has missed the batch of a closing round, and of those in the latest
+            `RunDirective.missing_evidence`.
         batch: The contributions that it held when it stopped waiting for more.
         batch_sum: The encoded sum of `batch`, in one report on each link, if sums are pushed.
     """

@@ -206,7 +206,9 @@ class RoundCollector:
         self.serials[offer.bank] = serial
         if evidence is not None:
             self._evidence[offer.bank] = evidence
-            self._unreported_evidence.add(offer.bank)
+            # The check of an upload that has missed the seal would delay those of other aggregators' batches.
+            if self.batch is None or not self.directive.is_closing:
+                self._unreported_evidence.add(offer.bank)
         assert self._timer is not None
         local_quorum = math.ceil(self.directive.quorum_share * len(self._wait_deadlines))
         self._timer.observe_count(len(self.contributions), local_quorum, now)
