@@ -17,7 +17,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.arrays import create_scalar
-from fallowmere.bilevel.default.decompositions import cache_by_content, protect_array
+from fallowmere.bilevel.default.decompositions import cache_by_content, map_factors, protect_array
 from fallowmere.bilevel.default.kronecker import (
     Factors,
     compute_second_moments,
@@ -32,7 +32,6 @@ from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
 from fallowmere.bilevel.optimizers import update_average
 from fallowmere.bilevel.problem import Arrays, Matrix, Vector
 from fallowmere.bilevel.segments import Dense, round_to_bfloat16
-from fallowmere.parallel import map_in_parallel
 
 DIRECTION, MOMENTS, SCALE = "direction", "moments", "moment_scale"
 DIRECTION_BITS, MOMENT_BITS = 4, 6
@@ -193,19 +192,17 @@ def _repair_factor(factor: Matrix, damping: float) -> Matrix:
     return factor
 
 
-def _compute_whitener(factor: Matrix, damping: float) -> Matrix:
-    return round_to_bfloat16(
-        np.linalg.inv(np.linalg.cholesky(add_damping(factor, damping))).astype(np.float32)
-    )
-
-
 def _create_state(layout: DenseLayout, packed_factors: Vector, damping: float) -> CurvatureState:
-    def whiten_factors(pair: Factors) -> tuple[Factors, Factors, float]:
-        pair = pair.transform(lambda factor: _repair_factor(factor, damping))
-        whitener = pair.transform(lambda factor: _compute_whitener(factor, damping))
-        return pair, whitener, math.prod(map(compute_trace, pair.change_basis(whitener)))
-
-    results = map_in_parallel(whiten_factors, unpack_symmetric(packed_factors, layout.shapes))
-    factors, whiteners, variances = zip(*results, strict=True)
+    factors = [
+        pair.transform(lambda factor: _repair_factor(factor, damping))
+        for pair in unpack_symmetric(packed_factors, layout.shapes)
+    ]
+    roots = [
+        pair.transform(lambda factor: np.linalg.cholesky(add_damping(factor, damping))) for pair in factors
+    ]
+    whiteners = [Factors(*pair).transform(round_to_bfloat16) for pair in map_factors(np.linalg.inv, roots)]
+    variances = [
+        math.prod(map(compute_trace, pair)) for pair in map(Factors.change_basis, factors, whiteners)
+    ]
     norms = np.sqrt(np.maximum(variances, 0.25), dtype=np.float32)
     return CurvatureState(pack_triangles(factors), pack_triangles(whiteners), norms)

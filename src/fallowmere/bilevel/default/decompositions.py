@@ -1,21 +1,25 @@
-"""Caches the server's matrix decompositions, which are most of a merge (journal/round-tail.md).
+"""Caches and parallelizes the server's matrix decompositions (journal/commit-sequence.md).
 
 The curvature changes in one round of four, and the leader computes what needs no sum while the banks work.
-The cache changes no bit of a result.
+Nothing here changes a bit of a result.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache, wraps
 from typing import TypeVar, TypeVarTuple
 
 import numpy as np
 
+from fallowmere.bilevel.default.kronecker import Factors
 from fallowmere.bilevel.problem import Matrix
 from fallowmere.hashing import compute_digest
+from fallowmere.parallel import map_in_parallel
 
 # Above the number of networks that one leader trains at a time.
 _CACHED_RESULT_COUNT = 6
+# A call for smaller blocks is shorter than the two handovers of the GIL that a thread needs.
+_MIN_PARALLEL_BLOCK_SIZE = 64
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
@@ -39,6 +43,17 @@ def cache_by_content(function: Callable[[*_Arguments], _Result]) -> Callable[[*_
         return result
 
     return call_function
+
+
+def map_factors(
+    function: Callable[[Matrix], _Result], pairs: Sequence[Factors]
+) -> list[tuple[_Result, _Result]]:
+    """Return `function`, which is one LAPACK call, of the left and of the right factor of each pair."""
+    factors = [factor for pair in pairs for factor in pair]
+    indices = [index for index, factor in enumerate(factors) if factor.shape[1] >= _MIN_PARALLEL_BLOCK_SIZE]
+    large = dict(zip(indices, map_in_parallel(function, [factors[index] for index in indices]), strict=True))
+    results = [large[index] if index in large else function(factor) for index, factor in enumerate(factors)]
+    return list(zip(results[::2], results[1::2], strict=True))
 
 
 def protect_array(array: Matrix) -> Matrix:

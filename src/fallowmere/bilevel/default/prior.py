@@ -16,11 +16,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fallowmere.bilevel.default.curvature import add_damping
-from fallowmere.bilevel.default.decompositions import cache_by_content, protect_array
+from fallowmere.bilevel.default.decompositions import cache_by_content, map_factors, protect_array
 from fallowmere.bilevel.default.kronecker import Factors, group_rows, unpack_symmetric
 from fallowmere.bilevel.default.structure import DenseLayout, join_arrays
 from fallowmere.bilevel.problem import AUXILIARY, CORRECTION, HEAD, Matrix, Vector
-from fallowmere.parallel import map_in_parallel
 
 INITIAL_PRECISION = 10.0
 MIN_PRECISION, MAX_PRECISION = 8.0, 1e6
@@ -39,12 +38,19 @@ class _Spectrum(NamedTuple):
     values: Matrix
 
 
-def _decompose(factors: Factors, variances: Vector) -> _Spectrum:
+def _scale_factors(factors: Factors, variances: Vector) -> Factors:
     scales = group_rows(np.sqrt(variances)[:, None], *factors.left.shape[:2])
-    left_values, left_vectors = np.linalg.eigh(scales * factors.left * scales.mT)
-    right_values, right_vectors = np.linalg.eigh(factors.right)
-    values = np.outer(np.abs(left_values), np.abs(right_values))
-    return _Spectrum(Factors(left_vectors, right_vectors).transform(protect_array), protect_array(values))
+    return Factors(scales * factors.left * scales.mT, factors.right)
+
+
+def _decompose(pairs: list[Factors]) -> list[_Spectrum]:
+    return [
+        _Spectrum(
+            Factors(left.eigenvectors, right.eigenvectors).transform(protect_array),
+            protect_array(np.outer(np.abs(left.eigenvalues), np.abs(right.eigenvalues))),
+        )
+        for left, right in map_factors(np.linalg.eigh, pairs)
+    ]
 
 
 def initialize_precisions(layout: DenseLayout) -> Vector:
@@ -64,11 +70,11 @@ def decompose_curvature(
 ) -> list[_Spectrum]:
     """Return the damped `factors` of each matrix in units of `precisions`. No sum of a round is needed."""
     pairs = zip(unpack_symmetric(factors, layout.shapes), layout.split_rows(precisions), strict=True)
-    damped = [
-        (pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(rows))
+    scaled = [
+        _scale_factors(pair.transform(lambda factor: add_damping(factor, damping)), np.reciprocal(rows))
         for pair, rows in pairs
     ]
-    return map_in_parallel(lambda item: _decompose(*item), damped)
+    return _decompose(scaled)
 
 
 def solve_newton_step(
@@ -116,7 +122,7 @@ def update_precisions(
         if name in FIXED_BLOCKS:
             results.append(current)
             continue
-        vectors, values = _decompose(pair, np.float32(example_count) / current)
+        ((vectors, values),) = _decompose([_scale_factors(pair, np.float32(example_count) / current)])
         shares = (values / (values + 1)).sum(axis=1).reshape(*vectors.left.shape[:2], 1)
         determined = (np.square(vectors.left) @ shares).ravel()[: len(weights)]
         squared_norms = np.square(weights).sum(axis=1)
