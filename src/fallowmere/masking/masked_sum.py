@@ -129,15 +129,19 @@ class MaskedSum:
         if index == 1 and self._public:
             self._public.check_counts(payload_count)
 
+    def add_mask_sum(self, mask_sum: Buffer) -> None:
+        """Remove the masks of one seed ahead of `remove_masks`, or raise `PayloadError`."""
+        self._total.add_share(self.masked_layout.sum_format.unpack_share(mask_sum))
+
     def remove_masks(self, mask_sums: Iterable[Buffer]) -> Self:
-        """Return the readable sum, given the sum of its payloads' masks for each seed.
+        """Return the readable sum, given the sum of its payloads' masks for each remaining seed.
 
         Raises:
             PayloadError: The masks are not those of exactly these payloads, so the counters are random.
         """
         total = self.copy()
         for mask_sum in mask_sums:
-            total._total.add_share(self.masked_layout.sum_format.unpack_share(mask_sum))
+            total.add_mask_sum(mask_sum)
         for span in self.masked_layout.counter_ranges:
             if sum(total._total.elements[span].tolist()) != self.payload_count:
                 raise PayloadError(

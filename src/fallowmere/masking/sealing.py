@@ -105,6 +105,7 @@ class Sealer:
         self._seal: Seal | None = None
         self._request: ReleaseRequest | None = None
         self._mask_sums: dict[int, bytes] = {}
+        self._total: MaskedSum | None = None
         self._refusal: ReleaseRefusal | None = None
 
     def handle_event(self, event: Event) -> Action | None:
@@ -120,12 +121,7 @@ class Sealer:
                 self._request = ReleaseRequest(seal.digest, self._leader_index, event.replica_indices)
                 return self._request
             case Phase.RELEASING, Release() if seal and event.seal_digest == seal.digest:
-                self._mask_sums |= event.mask_sums
-                return (
-                    self._unmask_total(seal)
-                    if len(self._mask_sums) == self._secret.context.seed_count
-                    else None
-                )
+                return self._unmask_total(seal, event)
             case Phase.RELEASING, ReleaseRefusal() if seal and event.seal_digest == seal.digest:
                 # Another holder of the same seeds may still answer.
                 self._refusal = event
@@ -159,11 +155,18 @@ class Sealer:
         self.phase, self._seal = Phase.WRITING, seal
         return WriteSeal(seal)
 
-    def _unmask_total(self, seal: Seal) -> MergeTotal | SkipRound:
-        total = MaskedSum(self._secret.context.layout)
+    def _unmask_total(self, seal: Seal, release: Release) -> MergeTotal | SkipRound | None:
+        """Apply each release as it arrives. The leader's own is a round trip ahead of the last."""
         try:
-            total.add_bytes(seal.masked_total, len(seal.envelopes))
-            total = total.remove_masks(self._mask_sums.values())
+            if self._total is None:
+                self._total = MaskedSum(self._secret.context.layout)
+                self._total.add_bytes(seal.masked_total, len(seal.envelopes))
+            for index in release.mask_sums.keys() - self._mask_sums.keys():
+                self._total.add_mask_sum(release.mask_sums[index])
+                self._mask_sums[index] = release.mask_sums[index]
+            if len(self._mask_sums) < self._secret.context.seed_count:
+                return None
+            total = self._total.remove_masks(())
         except PayloadError as error:
             return self._skip_round(str(error))
         self.phase = Phase.DONE

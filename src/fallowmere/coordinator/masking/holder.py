@@ -19,7 +19,7 @@ from fallowmere.coordinator.masking.messages import (
     RoundReference,
     SealNotice,
 )
-from fallowmere.coordinator.masking.store import decode_seal, decode_secret
+from fallowmere.coordinator.masking.store import decode_seal, decode_secret, get_run_prefix
 from fallowmere.coordinator.masking.worker import MaskWorker
 from fallowmere.events import log_event
 from fallowmere.masking.envelopes import EnvelopeError
@@ -80,14 +80,19 @@ class _HeldRound:
         self.worker: MaskWorker | None = None
         self.prepared: PreparedRelease | None = None
         self._has_worker_totals = False
+        self._stored_entries: Entries = {}
+        self._stored_seal: Seal | None = None
         self._verifier = verifier
         self._bank_keys: dict[str, Ed25519PublicKey] = {}
         self._rule = ReleaseRule(key, self._bank_keys, secret.quorum)
 
     def find_seal(self, digest: bytes, entries: Entries) -> Seal | None:
-        """Needs no `lock`."""
-        seal = decode_seal(entries, self.secret.context.run_id)
-        return seal if seal and seal.digest == digest else None
+        """Needs no `lock`. A stored seal is decoded and hashed once."""
+        run_id = self.secret.context.run_id
+        stored = {key: value for key, value in entries.items() if key.startswith(get_run_prefix(run_id))}
+        if stored != self._stored_entries:
+            self._stored_entries, self._stored_seal = stored, decode_seal(stored, run_id)
+        return self._stored_seal if self._stored_seal and self._stored_seal.digest == digest else None
 
     def open_envelopes(self, request: OpeningRequest) -> OpeningAnswer:
         answer = OpeningAnswer([], [])
