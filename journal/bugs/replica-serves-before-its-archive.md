@@ -28,8 +28,10 @@ That is 0.1 to 0.2 ms for each blob at a restart and 2.6 ms at an empty disk, pl
 1 Gbit/s, and a year of continuous rounds 14 times that. The other replicas commit meanwhile; after a restart of all, nothing commits for the time of the verification.
 
 **After an upgrade.** A later tester deleted states of 8324d74's older runs on one disk while another replica lagged. They counted as possibly expired, so the
-damaged replica served without them, and replacing the third disk lost 184 of 200. Without `finished_runs`, such a state now needs the same answers as any other. The cost: if
-8324d74 deleted states and the setting was removed since, a start waits for all three replicas. With the setting, the weaker rule remains for those states.
+damaged replica served without them, and replacing the third disk lost 184 of 200. My first fix demanded the full answers only without `finished_runs`. That left the hole open with the setting and for large
+checkpoint states, and made every start wait for all three replicas once the setting was removed. A disk cannot tell a state that it has lost from one that an earlier setting deleted, so every
+retained state now needs the same answers. Each replica stores the blobs that all have said they lack (`absent-blobs.json`), and does not wait for those again.
+The cost: the first start after such an upgrade, or after `[retention]` was raised over deleted states, needs all three replicas, or the override.
 
 **What remains.** A replica's etcd member votes on the order of writes while the replica fetches. It stores nothing durably, and only a serving replica's fsync counts towards a majority.
 

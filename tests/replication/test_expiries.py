@@ -89,12 +89,12 @@ def test_states_that_an_earlier_release_may_have_deleted_are_kept_but_not_requir
 
 
 @pytest.mark.parametrize("finished_runs", [None, 2])
-def test_absent_state_of_an_earlier_release_is_damage_without_finished_runs(tmp_path, finished_runs):
+def test_absent_state_of_an_earlier_release_may_be_damage_under_any_setting(tmp_path, finished_runs):
     entries = load_index(tmp_path, ROUNDS, Expiries()).list_summaries(0, len(ROUNDS))
     retention = RetentionSettings(recent_rounds=2, finished_runs=finished_runs)
     index = LogIndex(COMMIT_RECORD_CODEC, retention, entries)
     assert index.list_optional_blobs() == {"a0", "a1", "a2"}
-    assert ("a1" in index.list_expected_blobs()) == (finished_runs is None)
+    assert index.list_expected_blobs() >= {"a0", "a1", "a2"}
 
 
 def test_each_further_stream_changes_one_key():

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.blob_store import BLOB_DIRECTORY_NAME
 from fallowmere.replication.commit_log import COMMIT_FILE_NAME, read_commits
 from fallowmere.replication.replica import DataLostError
@@ -168,3 +169,63 @@ def test_replica_that_has_lost_files_waits_for_their_only_other_holder(damage):
 
     with stall_background_repairs():
         check_scenario(inject_faults, 1, 3, StreamWorkload)
+
+
+@pytest.fixture
+def large_states(monkeypatch):
+    """No whole state is small enough to be kept for good."""
+    monkeypatch.setattr("fallowmere.protocol.records.MAX_PERMANENT_SNAPSHOT_BYTES", 0)
+
+
+async def keep_checkpoints(replicas, workload):
+    """Restart with a `[retention]` that keeps every large state, and return those that it alone keeps."""
+    replicas.retention = RetentionSettings(recent_rounds=2, checkpoint_interval=1)
+    await restart_replicas(replicas)
+    await workload.wait_for_recovery(round_count=20)
+    workload.is_paused = True
+    await asyncio.sleep(3.0)
+    log = get_machines(replicas)[0].storage.log
+    optional_digests = set(log.retained_blobs) - log.list_required_blobs()
+    return [
+        item.state for item in log.list_summaries(0, log.tail.index - 4) if item.state in optional_digests
+    ]
+
+
+@pytest.mark.usefixtures("large_states")
+def test_replica_that_has_lost_a_checkpoint_waits_for_its_only_other_holder():
+    async def inject_faults(replicas, workload, _):
+        workload.has_whole_states = True
+        await workload.wait_for_recovery()
+        state = (await keep_checkpoints(replicas, workload))[-1]
+        holder, damaged, lagging = get_machines(replicas)
+        await asyncio.gather(*map(replicas.kill_replica, (holder.name, damaged.name)))
+        for machine in (damaged, lagging):
+            (machine.state_directory / BLOB_DIRECTORY_NAME / state).unlink()
+        replicas.start_replica(damaged.name)
+        await asyncio.sleep(30.0)
+        assert not get_status(damaged).report.is_trusted
+        replicas.start_replica(holder.name)
+        await wait_until_serving(damaged)
+        assert count_copies([damaged], state)
+        workload.is_paused = False
+
+    check_scenario(inject_faults, 1)
+
+
+@pytest.mark.usefixtures("large_states")
+def test_states_that_all_replicas_once_lacked_delay_no_later_start_of_two():
+    async def inject_faults(replicas, workload, _):
+        workload.has_whole_states = True
+        await workload.wait_for_recovery(round_count=20)
+        await asyncio.sleep(3.0)
+        state = (await keep_checkpoints(replicas, workload))[0]
+        *started, absent = machines = get_machines(replicas)
+        assert not count_copies(machines, state)
+        await stop_replicas(replicas)
+        workload.is_paused = False
+        for machine in started:
+            replicas.start_replica(machine.name)
+        await workload.wait_for_recovery([machine.name for machine in started], round_count=2)
+        replicas.start_replica(absent.name)
+
+    check_scenario(inject_faults, 1)

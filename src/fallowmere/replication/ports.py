@@ -128,6 +128,12 @@ class Storage(Protocol):
     async def read_snapshot(self, indexes: Sequence[int]) -> tuple[int, bytes] | None:
         """Return the index and content of an intact local snapshot of one of `indexes`."""
 
+    async def read_absent_digests(self) -> set[str]:
+        """Return the digests of the latest `write_absent_digests`, or none if their file is missing."""
+
+    async def write_absent_digests(self, digests: Set[str]) -> None:
+        """Store `digests`, the retained blobs that every replica has said it lacks."""
+
     async def write_probe(self, size: int) -> None:
         """Write and fsync `size` bytes that nothing reads."""
 

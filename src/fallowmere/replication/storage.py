@@ -3,7 +3,11 @@
 from collections.abc import AsyncIterator, Sequence, Set
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
+from typing import Literal
 
+import msgspec
+
+from fallowmere.files import write_atomically
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.archive import write_archive
@@ -22,6 +26,12 @@ from fallowmere.replication.witness import Witness
 from fallowmere.replication.writes import DATA_PREFIX, Changes, StagedWrite
 
 PROBE_FILE_NAME = "probe.bin"
+ABSENT_FILE_NAME = "absent-blobs.json"
+
+
+class _AbsentBlobs(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    digests: list[str]
 
 
 class _FileStorage:
@@ -126,12 +136,26 @@ class _FileStorage:
             read_snapshot, self._disk.directory, indexes, lambda index: log.get_summary(index).digest
         )
 
+    async def read_absent_digests(self) -> set[str]:
+        return await self._disk.run_parallel(_read_absent_digests, self._disk.directory / ABSENT_FILE_NAME)
+
+    async def write_absent_digests(self, digests: Set[str]) -> None:
+        content = msgspec.json.encode(_AbsentBlobs(1, sorted(digests)))
+        await self._disk.run_parallel(write_atomically, self._disk.directory / ABSENT_FILE_NAME, content)
+
     async def write_probe(self, size: int) -> None:
         await self._disk.run_parallel(overwrite_file, self._disk.directory / PROBE_FILE_NAME, bytes(size))
 
     async def _set_expiries(self, expiries: Expiries) -> None:
         if expiries != self.log.expiries:
             await self._disk.run_on_log(self._log.set_expiries, expiries)
+
+
+def _read_absent_digests(path: Path) -> set[str]:
+    try:
+        return set(msgspec.json.decode(path.read_bytes(), type=_AbsentBlobs).digests)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return set()
 
 
 def _read_expiries(mirror: Mirror) -> Expiries:

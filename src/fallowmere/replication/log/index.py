@@ -173,15 +173,15 @@ class LogIndex:
         return digests - self.list_optional_blobs()
 
     def list_expected_blobs(self) -> set[str]:
-        """Return the blobs whose absence is damage, unless an earlier `[retention]` has deleted them."""
-        keeps_all_runs = self._retention.finished_runs is None
-        return self.list_required_blobs() | (self.list_optional_blobs() if keeps_all_runs else set())
+        """Return the blobs whose absence may be a loss of committed data: all but the earlier views."""
+        states = (summary.state for summary in self.list_summaries(0, self.tail.index + 1))
+        return self.list_required_blobs().union(filter(self.retained_blobs.__contains__, states))
 
     def list_optional_blobs(self) -> set[str]:
         """Return the states that an earlier release may have deleted on every replica, without a write.
 
         It expired a stream at each final entry, also one that the stream continues, once other streams had
-        got final entries. A replica keeps and fetches these states, but must not wait for them.
+        got final entries. A replica keeps and fetches these states, but does not report their absence.
         """
         final_rounds: dict[str, int] = {}
         expired_counts: dict[str, int] = {}

@@ -60,6 +60,8 @@ class Blobs:
         self._corrupt_digests: set[str] = set()
         # The committed blobs that every peer lacked when it was last asked. Nothing waits for them.
         self._absent_digests: set[str] = set()
+        # The same, of this process and of earlier ones. A start needs no complete answer for them again.
+        self._stored_absent_digests: set[str] = set()
         # Those that an earlier `[retention]` has pruned. Only the scrubber asks for them again.
         self._pruned_digests: set[str] = set()
         self._classified_digests: set[str] = set()
@@ -202,6 +204,7 @@ class Blobs:
                 self._corrupt_digests.add(digest)
             self.unverified_count -= 1
 
+        self._stored_absent_digests = await self._storage.read_absent_digests()
         self.unverified_count = len(digests := sorted(self._files.digests))
         await _run_concurrently(verify_file, digests)
 
@@ -231,11 +234,13 @@ class Blobs:
         # The mirror may skip runs that end meanwhile. The loop stops if new rounds outpace it.
         self._examined_index, previous_count, requested_digests = -1, math.inf, set[str]()
         while 0 < len(digests := sorted(set(self._list_missing()) - requested_digests)) < previous_count:
-            # An earlier `[retention]` may have deleted the others everywhere.
-            required_digests = self._storage.log.list_expected_blobs() | self._corrupt_digests
+            # This disk cannot tell a state that it has lost from one that an earlier `[retention]` deleted.
+            required_digests = self._storage.log.list_expected_blobs() - self._stored_absent_digests
+            required_digests |= self._corrupt_digests
             await _run_concurrently(restore_blob, digests)
             previous_count = len(digests)
             requested_digests.update(digests)
+        await self._store_absent_digests()
 
     def start_maintenance(self) -> None:
         """Allow pruning and scrubbing, once the replica has caught up."""
@@ -253,6 +258,7 @@ class Blobs:
         while True:
             await self._delete_unneeded_blobs()
             await self._fetch_missing_blobs()
+            await self._store_absent_digests()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
     async def scrub_blobs(self) -> None:
@@ -306,6 +312,12 @@ class Blobs:
             if get_loop_time() < deadline and digest in self._storage.log.retained_blobs:
                 with suppress(DataUnavailableError):
                     await self._obtain_blob(digest)
+
+    async def _store_absent_digests(self) -> None:
+        digests = (self._stored_absent_digests | self._absent_digests).intersection(self._list_missing())
+        if digests != self._stored_absent_digests:
+            await self._storage.write_absent_digests(digests)
+            self._stored_absent_digests = digests
 
     def _list_missing(self) -> list[str]:
         log, first_index = self._storage.log, self._examined_index + 1
