@@ -17,4 +17,8 @@ bank that has installed the edited bundle must still copy its key back.
 `tests/provisioning/test_key_changes.py`.
 
 **Second check.** Another independent tester (a model) lost the key by adding a forgotten `warm_start` in a second `provision`. That now
-sets the new key aside too. If other settings change at the same time, it looks like a further run, and the new key stays.
+sets the new key aside too. If other settings change at the same time, it looked like a further run, and the new key stayed.
+
+**Third check.** That remainder overwrote the banks' key too. Without the `warm_start` file, `provision` cannot know whether the run with the new key was an edit or has produced the parent:
+both leave the same registry. Guessing the earlier key would stop every bank in the second case. It now refuses while the bundles have the new key and no copy of the earlier one, and names three ways on.
+If the bundles have both keys, they ship both, so none is lost (`test_warm_start_of_unknown_origin_ships_no_key_over_the_only_copies_of_another`).

@@ -23,7 +23,7 @@ from fallowmere.provisioning.lifecycle import (
     revoke_members,
     write_signing_request,
 )
-from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.provisioning.provision import RunOrigin, get_bundle_directory, provision
 from fallowmere.provisioning.systemd import format_unit
 from fallowmere.serial_numbers import is_revoked
 from fallowmere.toml_files import encode_toml
@@ -178,6 +178,33 @@ def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, t
         assert not list(output.glob("bundles/*/category.key"))
     assert "a new category.key" in provision_seed(2)
     assert load_member(output, "bank-a").load_category_key()
+
+
+def delete_category_keys(output):
+    for path in output.glob("bundles/*/category*.key"):
+        path.unlink()
+
+
+@pytest.mark.parametrize("remedy", ["file", "earlier_run", "installed"])
+def test_warm_start_of_unknown_origin_ships_no_key_over_the_only_copies_of_another(output, remedy):
+    def provision_training(origin=None, **settings):
+        provision(create_run(banks=("bank-a",), training=TrainingSettings(**settings)), output, origin=origin)
+        return load_member(output, "operator").run.get_spec().key_fingerprint
+
+    first_key = provision_training()
+    delete_category_keys(output)
+    second_key = provision_training(seed=1)
+    with pytest.raises(InputError, match=f"{second_key:08x}, which would overwrite {first_key:08x}"):
+        provision_training(seed=2, warm_start="/model")
+    if remedy == "earlier_run":
+        provision_training()
+    elif remedy == "installed":
+        delete_category_keys(output)
+    origin = RunOrigin(parent_digest="0" * 64, parent_key_fingerprint=first_key) if remedy == "file" else None
+    expected_key = second_key if remedy == "installed" else first_key
+    for _ in range(2):
+        assert provision_training(origin, seed=2, warm_start="/model") == expected_key
+        assert not list(output.glob("bundles/*/category.key"))
 
 
 def test_readmitted_bank_gets_the_category_key_of_the_present_run(output):
