@@ -23,9 +23,15 @@ that the run has compared. A `resume` of a failed run no longer bypasses the lim
 A third tester found two more stale requests. A submission whose run was cancelled since returned that run and started none, and a promotion
 survived a submission for its model. Both are now forgotten.
 
+**From another copy of the bundle.** The file did not help there, or in a read-only bundle: the rollback went back two versions. A refused `model promote 9` also
+deleted it, and a stored promotion could move the banks back from a version that a schedule had made current since. The leader now stores a promotion or rollback
+that named no version (`ModelSeries.unconfirmed_change`), and the command confirms the answer in a second request. A command that fails has sent no confirmation, so
+its repeat finds the change and does nothing. If only the confirmation is lost, the next equal command does nothing either, and prints the current version. The cost is one more write.
+
 **Rejected.** Request ids that the leader remembers: a repeated `pause` would then return without pausing a run that was resumed in between.
 
-**Limit.** A repeat from another copy of the bundle, or from one that cannot be written, is a new command.
+**Limits.** A `run submit`, or a `run cancel` without an id, from another copy of the bundle is a new command. If a scheduled run adds a version that does not become current
+between an unanswered `model promote` and the next, nothing can tell a repeat from a new command: the requests are equal. It counts as a repeat, which installs no unexamined model, and the command names the newer version.
 
-**Tests.** The four `test_repeated_*` in `tests/control/test_retries.py`, `test_run_replaces_no_version_that_the_operator_has_made_current_since_it_began`, and two in
+**Tests.** `tests/control/test_retries.py`, `test_run_replaces_no_version_that_the_operator_has_made_current_since_it_began`, and two in
 `tests/coordinator/test_run_service.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 
 import msgspec
 import pytest
@@ -13,11 +14,13 @@ from fallowmere.control.service import NoLeaderError, Service
 from fallowmere.control.submission_ids import RETRY_WINDOW_SECONDS, reserve_run_id
 from fallowmere.errors import InputError
 from fallowmere.protocol.refusals import Reason, RefusalError
-from fallowmere.provisioning.provision import provision
+from fallowmere.provisioning.provision import load_operator, provision
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import control_run
+from fallowmere.runs.model_changes import change_model
 from fallowmere.runs.requests import (
     OPERATOR_PATH,
+    ConfirmModelChange,
     ControlRun,
     ListRuns,
     PromoteVersion,
@@ -25,6 +28,7 @@ from fallowmere.runs.requests import (
     ServiceStatus,
     SubmitRun,
 )
+from fallowmere.runs.state import ServiceState
 from fallowmere.runs.status import RunEvent
 from fallowmere.runs.submissions import submit_run
 from fallowmere.transport.server import serve
@@ -86,13 +90,11 @@ class LossyService(Service):
     def add_version(self):
         self.stored.finish_run(self.stored.submit_run())
 
-    def _send_request(self, request):
+    def _send_request(self, request, timeout_seconds=None):
         stored = self.stored
         match request:
-            case PromoteVersion():
-                stored.change_series("promote_version", request.number)
-            case RollBackVersion():
-                stored.change_series("roll_back_version", request.number)
+            case PromoteVersion() | RollBackVersion() | ConfirmModelChange():
+                stored.apply_change(change_model, request, stored.now)
             case SubmitRun():
                 stored.apply_change(submit_run, request, stored.now)
             case ControlRun():
@@ -118,12 +120,76 @@ def test_repeated_rollback_goes_back_one_version_and_the_next_one_another(tmp_pa
     assert service.roll_back_model().current_number == 1
 
 
-def test_repeated_promotion_ignores_a_later_version(tmp_path):
+def lose_rollback_answer(directory):
+    """Return a service whose rollback from version 3 has taken effect, and got no answer."""
+    service = LossyService(directory)
+    for number in (2, 3):
+        service.add_version()
+        service.stored.change_series("promote_version", number)
+    with pytest.raises(NoLeaderError):
+        service.roll_back_model()
+    return service
+
+
+def test_rollback_that_is_repeated_from_a_copy_of_the_bundle_goes_back_one_version(tmp_path):
+    service = lose_rollback_answer(tmp_path / "original")
+    shutil.rmtree(load_operator(tmp_path / "original").state_directory, ignore_errors=True)
+    other_service = Service(shutil.copytree(tmp_path / "original", tmp_path / "copy"))
+    other_service._send_request = service._send_request
+    assert [other_service.roll_back_model().current_number for _ in range(2)] == [2, 1]
+
+
+def test_rollback_after_a_refused_promotion_is_still_a_repeat(tmp_path):
+    service = lose_rollback_answer(tmp_path)
+    with pytest.raises(InputError, match="no version 9"):
+        service.promote_version(None, 9)
+    assert service.roll_back_model().current_number == 2
+
+
+def test_rollback_after_the_retry_window_is_no_repeat(tmp_path):
+    service = lose_rollback_answer(tmp_path)
+    service.stored.now += RETRY_WINDOW_SECONDS
+    assert service.roll_back_model().current_number == 1
+
+
+def promote_by_run(service):
+    """Add a version and make it current, as a scheduled run does."""
+    series = service.stored.state.models["default"]
+    series = series.add_version(msgspec.structs.replace(series.versions[-1], number=series.next_number))
+    service.stored.apply_change(ServiceState.put_series, series.promote_version(series.next_number - 1))
+
+
+def test_repeated_rollback_is_refused_once_a_run_has_made_another_version_current(tmp_path):
+    service = lose_rollback_answer(tmp_path)
+    promote_by_run(service)
+    with pytest.raises(InputError, match="version 4 has become current since"):
+        service.roll_back_model()
+    assert service.roll_back_model(None, 2).current_number == 2
+
+
+def test_rollback_of_a_version_whose_run_was_submitted_since_is_no_repeat(tmp_path):
+    service = lose_rollback_answer(tmp_path)
+    service.add_version()
+    service.stored.change_series("promote_version", 4)
+    assert service.roll_back_model().current_number == 2
+
+
+def test_repeated_promotion_keeps_the_version_that_a_run_has_made_current_since(tmp_path):
     service = LossyService(tmp_path)
     service.add_version()
     with pytest.raises(NoLeaderError):
         service.promote_version()
+    promote_by_run(service)
+    assert service.promote_version().current_number == 3
+
+
+def test_repeated_promotion_ignores_a_later_version(tmp_path):
+    service = LossyService(tmp_path)
     service.add_version()
+    run = service.stored.submit_run()
+    with pytest.raises(NoLeaderError):
+        service.promote_version()
+    service.stored.finish_run(run)
     assert [service.promote_version().current_number for _ in range(2)] == [2, 3]
 
 

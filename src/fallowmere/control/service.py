@@ -35,11 +35,11 @@ from fallowmere.transport.identity import Role
 from fallowmere.transport.leader_requests import post_to_leader
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
+# Longer than a failover.
+CONFIRMATION_TIMEOUT_SECONDS = 10.0
 POLL_INTERVAL_SECONDS = 0.5
 MAX_LISTED_IDS = 8
 
-# The subject of the commands about runs. That of a model's commands is its name, which has no space.
-_RUNS_SUBJECT = "all runs"
 _INPUT_REASONS = frozenset({Reason.MALFORMED, Reason.OVERSIZED, Reason.CONFLICT, Reason.NOT_FOUND})
 
 
@@ -85,8 +85,7 @@ class Service:
             parent_run=None if parent_run is None else self._resolve_id(parent_run),
         )
         content = msgspec.json.encode(request, order="deterministic")
-        for subject in (_RUNS_SUBJECT, request.spec.name):
-            discard_requests(self._operator.state_directory, subject)
+        discard_requests(self._operator.state_directory)
         with reserve_run_id(self._operator.state_directory, content) as run_id:
             status = self._send_request(replace(request, spec=replace(request.spec, id=run_id)))
         return get_entry(status, run_id)
@@ -109,7 +108,6 @@ class Service:
         """Apply `action` to `run_id`, which may be omitted if only one run or schedule has not ended."""
         with reserve_request(
             self._operator.state_directory,
-            _RUNS_SUBJECT,
             (action, run_id),
             lambda: requests.ControlRun(self._resolve_id(run_id), action),
         ) as request:
@@ -155,7 +153,7 @@ class Service:
         """Make `version`, by default the latest, current at every bank, whatever its evaluation found."""
         series = self.get_model(name)
         number = series.next_number - 1 if version is None else convert_argument(version, int, "version")
-        return self._change_model(requests.PromoteVersion(series.name, number), version)
+        return self._change_model(requests.PromoteVersion(series.name, number, version is None))
 
     def roll_back_model(self, name: str | None = None, version: int | None = None) -> ModelSeries:
         """Return every bank to `version`, by default the one that was current before the current one."""
@@ -163,19 +161,18 @@ class Service:
         if (current_number := series.current_number) is None:
             raise InputError(f"model {series.name!r} has no current version")
         if version is None or series.promotions[-2:-1] == (version,):
-            return self._change_model(requests.RollBackVersion(series.name, current_number), version)
+            return self._change_model(requests.RollBackVersion(series.name, current_number, version is None))
         return self.promote_version(series.name, version)
 
-    def _change_model(
-        self, request: requests.PromoteVersion | requests.RollBackVersion, version: int | None
-    ) -> ModelSeries:
-        """Send `request`, or the unanswered one of the same command if that names no `version`."""
-        directory, command = self._operator.state_directory, type(request).__name__
-        if version is not None:
-            discard_requests(directory, request.name)
-            return self._send_request(request).models[0]
-        with reserve_request(directory, request.name, command, lambda: request) as reserved:
-            return self._send_request(reserved).models[0]
+    def _change_model(self, request: requests.PromoteVersion | requests.RollBackVersion) -> ModelSeries:
+        """Send `request`, and tell the leader that its answer has arrived."""
+        (series,) = self._send_request(request).models
+        if series.unconfirmed_change is not None:
+            # The change has taken effect. Without the confirmation, the next equal command only reports it.
+            with suppress(NoLeaderError):
+                confirmation = requests.ConfirmModelChange(series.name, series.unconfirmed_change)
+                self._send_request(confirmation, min(self._timeout_seconds, CONFIRMATION_TIMEOUT_SECONDS))
+        return series
 
     def _resolve_id(self, prefix: str | None) -> str:
         if prefix is not None and len(prefix) == RUN_ID_LENGTH:
@@ -195,12 +192,11 @@ class Service:
             )
         return ids[0]
 
-    def _send_request(self, request: OperatorRequest) -> ServiceStatus:
+    def _send_request(self, request: OperatorRequest, timeout_seconds: float | None = None) -> ServiceStatus:
+        seconds = self._timeout_seconds if timeout_seconds is None else timeout_seconds
         # The caller's thread may have a running event loop, as in a notebook.
         with ThreadPool(1) as pool:
-            return pool.apply(
-                lambda: asyncio.run(send_operator_request(self._operator, request, self._timeout_seconds))
-            )
+            return pool.apply(lambda: asyncio.run(send_operator_request(self._operator, request, seconds)))
 
 
 def get_entry(status: ServiceStatus, entry_id: str) -> RunEntry | ScheduleEntry:

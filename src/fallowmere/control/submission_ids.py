@@ -10,12 +10,11 @@ import msgspec
 
 from fallowmere.errors import InputError
 from fallowmere.hashing import compute_digest
-from fallowmere.runs.requests import OperatorRequest
+from fallowmere.runs.requests import RETRY_WINDOW_SECONDS, OperatorRequest
 from fallowmere.runs.spec import draw_run_id
 
 SUBMISSIONS_DIRECTORY_NAME = "submissions"
-# A later equal request is a new submission, such as that of the next day.
-RETRY_WINDOW_SECONDS = 3600.0
+_REQUEST_PREFIX = "request-"
 
 
 @contextmanager
@@ -27,15 +26,15 @@ def reserve_run_id(state_directory: Path, request: bytes) -> Iterator[str]:
 
 @contextmanager
 def reserve_request(
-    state_directory: Path, subject: str, command: object, create_request: Callable[[], OperatorRequest]
+    state_directory: Path, command: object, create_request: Callable[[], OperatorRequest]
 ) -> Iterator[OperatorRequest]:
     """Yield the unanswered request of an equal `command`, or else the result of `create_request`.
 
     That result depends on the leader's state, which the first attempt may have changed. Any other command
-    about `subject` in between shows that the operator has gone on, so that this one is no repeat.
+    about runs in between shows that the operator has gone on, so that this one is no repeat.
     """
-    name = f"{compute_digest(subject.encode())}-{compute_digest(msgspec.json.encode(command))}"
-    discard_requests(state_directory, subject, kept_name=name)
+    name = _REQUEST_PREFIX + compute_digest(msgspec.json.encode(command))
+    discard_requests(state_directory, kept_name=name)
     with _reserve_file(state_directory, name) as path:
         try:
             request: OperatorRequest = msgspec.json.decode(path.read_bytes(), type=OperatorRequest)
@@ -46,12 +45,10 @@ def reserve_request(
         yield request
 
 
-def discard_requests(state_directory: Path, subject: str, kept_name: str = "") -> None:
-    """Forget the unanswered requests about `subject`, except those in the files with the stem `kept_name`."""
+def discard_requests(state_directory: Path, kept_name: str = "") -> None:
+    """Forget the unanswered requests, except those in the files with the stem `kept_name`."""
     with suppress(OSError):
-        for path in (state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(
-            f"{compute_digest(subject.encode())}-*"
-        ):
+        for path in (state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(f"{_REQUEST_PREFIX}*"):
             if path.stem != kept_name:
                 _delete_file(path)
 

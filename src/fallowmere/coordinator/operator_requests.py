@@ -1,15 +1,15 @@
 """Answers the requests of `runs.requests` at the leader."""
 
 import time
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.service import RunService
 from fallowmere.errors import InputError
-from fallowmere.runs.lifecycle import apply_series_change
+from fallowmere.runs.model_changes import change_model
 from fallowmere.runs.requests import (
+    ConfirmModelChange,
     ControlRun,
     ListRuns,
     OperatorRequest,
@@ -21,10 +21,9 @@ from fallowmere.runs.requests import (
     SubmitRun,
 )
 from fallowmere.runs.schedules import control_schedule
-from fallowmere.runs.state import ServiceState, list_published_versions
+from fallowmere.runs.state import list_published_versions
 from fallowmere.runs.status import RunEvent, RunStatus
 from fallowmere.runs.submissions import is_repeated_submission, submit_run
-from fallowmere.runs.versions import ModelSeries
 
 
 async def answer_request(service: RunService, factory: RunFactory, request: OperatorRequest) -> ServiceStatus:
@@ -46,14 +45,9 @@ async def answer_request(service: RunService, factory: RunFactory, request: Oper
             else:
                 await service.apply_event(request.id, event)
             return _describe_entry(service, request.id)
-        case PromoteVersion():
-            return await _change_series(
-                service, request.name, lambda series: series.promote_version(request.number)
-            )
-        case RollBackVersion():
-            return await _change_series(
-                service, request.name, lambda series: series.roll_back_version(request.number)
-            )
+        case PromoteVersion() | RollBackVersion() | ConfirmModelChange():
+            state = await store.update_state(lambda state: change_model(state, request, time.time()))
+            return ServiceStatus(models=(state.models[request.name],))
 
 
 def describe_service(service: RunService) -> ServiceStatus:
@@ -107,12 +101,3 @@ async def _submit_run(service: RunService, factory: RunFactory, request: SubmitR
     request = replace(request, spec=await factory.complete_submission(request, state))
     fingerprint = factory.stored_run.spec.key_fingerprint
     await service.store.update_state(lambda state: submit_run(state, request, time.time(), fingerprint))
-
-
-async def _change_series(
-    service: RunService, name: str, change: Callable[[ModelSeries], ModelSeries]
-) -> ServiceStatus:
-    def change_state(state: ServiceState) -> ServiceState:
-        return apply_series_change(state, change(state.get_series(name)))
-
-    return ServiceStatus(models=((await service.store.update_state(change_state)).models[name],))

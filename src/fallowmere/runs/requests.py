@@ -10,10 +10,12 @@ from msgspec import Struct
 
 from fallowmere.runs.entries import ParentChoice, PeriodSeconds, RunEntry, ScheduleEntry
 from fallowmere.runs.spec import MAX_SPEC_BYTES, RunId, RunName, RunSpec
-from fallowmere.runs.versions import ModelSeries
+from fallowmere.runs.versions import ModelSeries, UnconfirmedChange
 
 OPERATOR_PATH = "/v1/operator"
 MAX_REQUEST_BYTES = MAX_SPEC_BYTES + 1024
+# After this long, an equal command is no repeat of an unanswered one.
+RETRY_WINDOW_SECONDS = 3600.0
 
 
 class _Request(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -53,20 +55,36 @@ class ShowRun(_Request, frozen=True):
 
 
 class PromoteVersion(_Request, frozen=True):
-    """Make the version `number` of the model `name` current."""
+    """Make the version `number` of the model `name` current.
+
+    Attributes:
+        is_implicit: The operator has named no version, so `number` depends on whether an earlier attempt has
+            taken effect. Until `ConfirmModelChange`, the leader takes another such request for a repeat.
+    """
 
     name: RunName
     number: int
+    is_implicit: bool = False
 
 
 class RollBackVersion(_Request, frozen=True):
-    """Undo the promotion of `number`, the current version of `name`. Naming it makes a retry harmless."""
+    """Undo the promotion of `number`, the current version of `name`. See `PromoteVersion.is_implicit`."""
 
     name: RunName
     number: int
+    is_implicit: bool = False
 
 
-OperatorRequest = SubmitRun | ControlRun | ListRuns | ShowRun | PromoteVersion | RollBackVersion
+class ConfirmModelChange(_Request, frozen=True):
+    """State that the operator has received the answer about `change` of the model `name`."""
+
+    name: RunName
+    change: UnconfirmedChange
+
+
+OperatorRequest = (
+    SubmitRun | ControlRun | ListRuns | ShowRun | PromoteVersion | RollBackVersion | ConfirmModelChange
+)
 
 
 class RunProgress(Struct, frozen=True, kw_only=True):

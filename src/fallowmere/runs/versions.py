@@ -56,12 +56,26 @@ class ModelVersion(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     decision: str = ""
 
 
+class UnconfirmedChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A promotion or rollback that named no version, and made `number` current at the Unix time `time`.
+
+    Attributes:
+        run_sequence: The highest `RunEntry.sequence` at that time.
+    """
+
+    is_rollback: bool
+    number: int
+    time: float
+    run_sequence: int
+
+
 class ModelSeries(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The `versions` of the model `name`, oldest first.
 
     Attributes:
         promotions: The numbers that have been current and were not rolled back, oldest first.
         rolled_back: The number that the latest change of `promotions` has rolled back, if it was a rollback.
+        unconfirmed_change: The operator's latest change, while its answer may have been lost.
     """
 
     format_version: Literal[1] = 1
@@ -69,6 +83,7 @@ class ModelSeries(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     versions: tuple[ModelVersion, ...] = ()
     promotions: tuple[int, ...] = ()
     rolled_back: int | None = None
+    unconfirmed_change: UnconfirmedChange | None = None
 
     @property
     def current_number(self) -> int | None:
