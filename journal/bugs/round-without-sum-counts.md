@@ -17,12 +17,29 @@ That covers every stage but training: a seal of round 1 that is abandoned for on
 My first version compared with one earlier sum at a time, and a second tester made it reach the quorum before the second comparison. The banks to leave out are now chosen against all
 of them together (`test_repeated_sum_differs_from_both_earlier_sums_in_a_whole_group`).
 
-**Not done.** A reboot between a seal and its commit still leaves such a record: 1 of 9 abandoned rounds in a record of a service under reboots. A reboot looks like a restore, after which
-another seal may have been released. A second write, which marks the seal as acknowledged and for which the holders wait, would settle that: a marked seal could be completed, and an unmarked one
-retried. It would add a third write and an fsync to every masked round, to save a record that changes nothing (`tests/test_known_issues.py`).
-The limit of 1,000 rounds for a run without `rounds.count` includes these records.
+**After a reboot.** A reboot between a seal and its commit still left such a record: 1 of 9 abandoned rounds in a record of a service under reboots. A reboot looks like a restore, and a
+backup can hold a seal that was never acknowledged, and that another replaced. Completing it would release a second sum of the same uploads.
+
+| Option | Verdict |
+| --- | --- |
+| A second write that marks the seal as acknowledged | Adds a write and an fsync to every masked round. |
+| Retry under the same number | A second sum for that round, if the masks were released. |
+| Complete it unless the directory is a copy | A snapshot of whole disks is no copy. |
+| Let a secret be sealed only in the generation that drew it, so that etcd orders at most one seal | Built and dropped: every restart of a majority, and of a single coordinator, made all banks upload again. |
+| Complete a seal that the disks show to be irreplaceable | Chosen. |
+
+A seal in a mirror was ordered by etcd. If a majority has also stored it, every later leader of that history saw it, whatever a restore has lost since. The seed of a new history checks
+the second from the reports (`is_mirror_on_majority`), and each mirror names the replica that wrote it, so that copies of one backup count once. The first leader then gives that secret
+the new history's id, in one write, and goes on as after any failover. An ordinary round is unchanged.
+
+**What remains.** An empty record is still committed in these cases. It changes no model, and counts only towards the limit of 1,000 rounds.
+
+- The power fails in the few milliseconds in which a seal is staged and in no mirror. It may be released, or never ordered. Holders that wait for their mirror would settle that, for an fsync in each round.
+- A stored seal has a bank that was revoked since, or lacks a raised quorum, or its keys are lost. No fix is possible: its masks may be released, so a retry would be the round's second sum, and it must not be merged.
+- A restore that loses a seal lets that round's number get a second sum, of new uploads under a new secret. No restored server knows of the seal, and the banks are never told of one.
 
 **Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6.
 
-**Tests.** `test_reboot_before_a_seal_is_stored_retries_the_round_under_its_number`, `test_rounds_without_a_sum_count_towards_nothing`, `test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round`, and the simulation, whose `check_no_empty_round`
+**Tests.** `test_reboot_after_a_seal_is_stored_completes_that_seal`, `test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history`,
+`test_reboot_before_a_seal_is_stored_retries_the_round_under_its_number`, `test_rounds_without_a_sum_count_towards_nothing`, `test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round`, and the simulation, whose `check_no_empty_round`
 now accepts an empty round only with a seal or a changed layout.

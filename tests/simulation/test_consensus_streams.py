@@ -2,9 +2,11 @@
 
 import asyncio
 from contextlib import ExitStack
+from unittest import mock
 
 import pytest
 
+from fallowmere.concurrency import get_loop_time
 from fallowmere.coordinator.masking import store
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.consensus_streams import StreamWorkload
@@ -239,5 +241,41 @@ def test_follower_with_a_slow_disk_delays_no_round_and_has_no_backlog_afterwards
         assert workload.last_round > first_index + 10 and workload.skip_reasons == []
         await asyncio.sleep(6.0)
         assert slow.storage.log.tail.index >= workload.last_round - 2
+
+    check_scenario(inject_faults, 2, 3, StreamWorkload)
+
+
+async def stop_with_seal(replicas, workload, is_mirrored):
+    """Cut the power of all replicas before any commit of a seal. Unless `is_mirrored`, it is only staged."""
+    await workload.wait_for_recovery(round_count=4)
+    workload.is_paused = True
+    await asyncio.sleep(2.0)
+    if not is_mirrored:
+        replicas.etcd.watches_held_until = get_loop_time() + 5.0
+    with mock.patch.object(workload, "_commit_masked", lambda *_, **__: asyncio.Event().wait()):
+        workload.is_paused = False
+        await asyncio.sleep(1.0)
+        await asyncio.gather(*(replicas.kill_replica(name, loses_power=True) for name in replicas.machines))
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+def test_seals_are_completed_after_a_reboot_of_all_replicas(replica_count):
+    async def inject_faults(replicas, workload, _):
+        await stop_with_seal(replicas, workload, is_mirrored=True)
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(round_count=4)
+        assert workload.outcome.coverage["completed_seal"] and not workload.skip_reasons
+
+    check_scenario(inject_faults, 2, replica_count, StreamWorkload)
+
+
+@pytest.mark.parametrize("doubt", ["only_staged", "copies_of_one_disk"])
+def test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history(doubt):
+    async def inject_faults(replicas, workload, _):
+        await stop_with_seal(replicas, workload, is_mirrored=doubt != "only_staged")
+        backup = next(iter(replicas.machines.values())).read_relative_files()
+        await restart_replicas(replicas, backup if doubt == "copies_of_one_disk" else None)
+        await workload.wait_for_recovery(round_count=4)
+        assert workload.skip_reasons and not workload.outcome.coverage["completed_seal"]
 
     check_scenario(inject_faults, 2, 3, StreamWorkload)

@@ -83,6 +83,12 @@ def test_reboot_before_a_seal_is_stored_retries_the_round_under_its_number(phase
     assert all(record.contributions for _, record in result.history.commits[1:])
 
 
+def test_reboot_after_a_seal_is_stored_completes_that_seal():
+    result = run_with_reboot(RoundPhase.MERGE)
+    assert result.violations == {} and not result.history.coverage["round_retried"]
+    assert all(record.contributions for _, record in result.history.commits[1:])
+
+
 def test_round_without_a_stored_secret_is_retried():
     mutation = Mutation(
         "fallowmere.coordinator.masking.epoch_masking:EpochMasking.prepare_commit",

@@ -18,7 +18,8 @@ class RoundSecret(msgspec.Struct, frozen=True):
 
     Attributes:
         history_id: Changes with each possible restore and each override. Either may have lost a seal whose
-            masks are released, so a secret of another id never gets a release.
+            masks are released, so a secret of another id never gets a release. A leader gives it the present
+            id only if it has a seal that is known to be its only one.
         quorum: No replica releases the masks of fewer banks.
         masking: In a retry, what replaces the `CommitRecord.masking` of the previous round.
     """

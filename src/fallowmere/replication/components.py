@@ -85,6 +85,7 @@ class ReplicaComponents:
             promised_generation=state.promised_generation,
             watermark=state.watermark,
             has_staged_write=state.has_staged_write,
+            owns_mirror=self.history.owns_mirror,
             summary=state.summary,
             origin=self.history.origin,
             head_round=tail.index,

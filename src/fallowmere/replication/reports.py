@@ -144,6 +144,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         promised_generation: It stores no write of an earlier generation.
         watermark: It has fsynced every write up to here.
         has_staged_write: It has also fsynced the write that the leader sent to follow `watermark`.
+        owns_mirror: It has stored those writes itself. A backup of another replica has not.
         summary: What its mirror holds. A replica of 9d71605 does not report it.
         origin: The digest of its verified record of round 0, which identifies the run.
         head_round: The last round in its commit log, or -1.
@@ -172,6 +173,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     promised_generation: int = 0
     watermark: Watermark = Watermark()
     has_staged_write: bool = False
+    owns_mirror: bool = False
     summary: MirrorSummary | None = None
     origin: str | None = None
     head_round: int = -1

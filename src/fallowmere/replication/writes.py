@@ -17,10 +17,14 @@ TOKEN_KEY = "token"
 HEAD_KEY = "head"
 HISTORY_KEY = "history"
 BARRIER_KEY = "barrier"
+# Only in a mirror: the name of the replica that has loaded it from etcd.
+OWNER_KEY = "owner"
 DATA_PREFIX = "data/"
 REVOKED_PREFIX = "revoked/"
 # Each replica also keeps these entries in memory. A read of the mirror queues behind its fsyncs.
 RESIDENT_PREFIX = "masking/"
+# The `Inheritance` of the present history, if it has one. It follows `DATA_PREFIX`.
+INHERITANCE_KEY = RESIDENT_PREFIX + "inheritance"
 
 CHUNK_BYTES = 256 << 10
 FRAME_HEADER_SIZE = DIGEST_LENGTH + 8
@@ -43,6 +47,19 @@ class StagedWrite(Struct, frozen=True):
     previous_token: bytes
     changes: dict[str, bytes | None]
     blobs: dict[str, memoryview]
+
+
+class Inheritance(Struct, frozen=True):
+    """A history began with entries that etcd had ordered, and a majority stored, in the history `history_id`.
+
+    Every later leader of that history therefore saw them, whatever a restore has lost.
+
+    Attributes:
+        staged_keys: The exceptions, without `DATA_PREFIX`. Their write may never have been ordered.
+    """
+
+    history_id: str
+    staged_keys: frozenset[str]
 
 
 def encode_frame(content: bytes) -> bytes:

@@ -65,6 +65,14 @@ class EpochMasking:
         context = create_context(head.run_id, head.round + 1, head.layout, masking)
         return RoundSecret(context, challenge, self._leadership.history_id, quorum, masking)
 
+    async def adopt_seals(self) -> None:
+        """Let this history complete the seals that it has inherited, as after a reboot of all replicas."""
+        for run_id in self._leadership.list_streams():
+            if secret := store.find_inherited_secret(self._entries, run_id):
+                entries = store.encode_secret(replace(secret, history_id=self._leadership.history_id))
+                self._entries.update(entries)
+                await self._leadership.write(entries)
+
     async def replace_secret(self, secret: RoundSecret, puts: Entries, deletes: Sequence[str]) -> None:
         """Store the `secret` of an open round that has no seal, in one write with `puts` and `deletes`."""
         run_id, entries = secret.context.run_id, store.encode_secret(secret)
@@ -142,5 +150,7 @@ async def open_epoch_masking(
     directory = HolderDirectory(name, replica, holders, verifier, store.decode_keys(entries))
     async with open_task_group() as tasks:
         task = tasks.create_task(directory.poll_keys())
-        yield EpochMasking(leadership, directory, entries)
+        masking = EpochMasking(leadership, directory, entries)
+        await masking.adopt_seals()
+        yield masking
         task.cancel()

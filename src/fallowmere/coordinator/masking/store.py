@@ -4,6 +4,7 @@ masking/keys/NAME               the latest `AnnouncedKey` of a coordinator
 masking/runs/RUN_ID/secret      the `RoundSecret`, written by the commit of the previous round or by a retry
 masking/runs/RUN_ID/seal        the number of earlier parts, and the last part of the encoded `Seal`
 masking/runs/RUN_ID/part/INDEX  an earlier part of a seal that is too large for one write
+masking/inheritance             see `Inheritance`
 """
 
 from collections.abc import Mapping
@@ -12,7 +13,7 @@ import msgspec
 
 from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.seals import RoundSecret, Seal
-from fallowmere.replication.writes import RESIDENT_PREFIX, Entries
+from fallowmere.replication.writes import INHERITANCE_KEY, RESIDENT_PREFIX, Entries, Inheritance
 
 SEAL_PART_BYTES = 2 << 20
 _KEY_PREFIX = RESIDENT_PREFIX + "keys/"
@@ -67,3 +68,14 @@ def decode_seal(entries: Mapping[str, bytes], run_id: str) -> Seal | None:
     except KeyError:
         return None
     return msgspec.msgpack.decode(b"".join([*parts, last_part]), type=Seal)
+
+
+def find_inherited_secret(entries: Mapping[str, bytes], run_id: str) -> RoundSecret | None:
+    """Return the secret of `run_id` if it is of the previous history, where it can have had only one seal."""
+    seal_key = get_run_prefix(run_id) + "seal"
+    if INHERITANCE_KEY not in entries or seal_key not in entries:
+        return None
+    inheritance = msgspec.json.decode(entries[INHERITANCE_KEY], type=Inheritance)
+    secret = decode_secret(entries, run_id)
+    is_inherited = secret is not None and secret.history_id == inheritance.history_id
+    return secret if is_inherited and seal_key not in inheritance.staged_keys else None

@@ -176,6 +176,24 @@ def is_continuous(reports: Sequence[ReplicaReport], names: Sequence[str]) -> boo
     return current_count >= get_majority(len(names)) and not any(report.is_forced for report in reports)
 
 
+def is_mirror_on_majority(seed: ReplicaReport, reports: Sequence[ReplicaReport], replica_count: int) -> bool:
+    """Return whether a majority has itself stored each write up to the watermark of `seed`, the newest disk.
+
+    A staged write is the one that etcd has ordered next, unless that is a claim or a barrier without data.
+    """
+    staged_position = replace(seed.watermark, revision=seed.watermark.revision - 1), True
+    holders = [
+        report
+        for report in reports
+        if report.owns_mirror
+        and report.position >= staged_position
+        and report.summary
+        and seed.summary
+        and report.summary.ancestry == seed.summary.ancestry
+    ]
+    return len(holders) >= get_majority(replica_count)
+
+
 def check_recovery_quorum(
     own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequence[str]
 ) -> Wait | None:

@@ -34,6 +34,7 @@ from fallowmere.replication.recovery.start_rules import (
     decide_start,
     is_continuous,
     is_file_quorum,
+    is_mirror_on_majority,
     is_overridden,
 )
 from fallowmere.replication.recovery.timeouts import (
@@ -297,6 +298,7 @@ class Supervisor:
                 seed.generation,
                 is_overridden(reports, self._names),
                 is_continuous(reports, self._names),
+                is_mirror_on_majority(reports[0], reports, len(self._names)),
             )
             await self._serve_generation(seed.generation)
 

@@ -34,10 +34,13 @@ from fallowmere.replication.writes import (
     GENERATION_KEY,
     HEAD_KEY,
     HISTORY_KEY,
+    INHERITANCE_KEY,
+    OWNER_KEY,
     RESIDENT_PREFIX,
     REVOKED_PREFIX,
     Changes,
     Entries,
+    Inheritance,
     StagedWrite,
     parse_revoked_serials,
 )
@@ -64,6 +67,7 @@ class History:
     Attributes:
         is_forced: The operator's override applies, until the replica serves.
         id: Changes with each generation that may lack acknowledged writes. Set when the replica catches up.
+        owns_mirror: This replica has written its mirror, which is therefore no copy of another replica's.
     """
 
     def __init__(self, environment: Environment, peers: Peers, signal: Signal) -> None:
@@ -71,6 +75,8 @@ class History:
         self.position = Position(Watermark(), 0, None)
         self.is_forced = False
         self.id = ""
+        self.owns_mirror = False
+        self._name = environment.name
         self._unverified_digest: str | None = None
         self._is_archived = False
         self._resident_entries: Entries = {}
@@ -114,6 +120,10 @@ class History:
         if (head := await self.read_mirrored_head()) is not None:
             digests += [head.digest, head.parent]
         self._unverified_digest = None if self.tail.digest in digests else self.tail.digest
+
+    async def load_owner(self) -> None:
+        """Set `owns_mirror` from the disk."""
+        self.owns_mirror = (await self.storage.read_entries(OWNER_KEY)).get(OWNER_KEY) == self._name.encode()
 
     async def load_revocations(self) -> None:
         """Refuse the certificates that this disk lists as revoked."""
@@ -193,19 +203,26 @@ class History:
             return await self.storage.read_records(first_index, error.index - first_index)
 
     async def export_mirror(
-        self, client: EtcdApi, generation: int, is_forced: bool, is_continuous: bool
+        self, client: EtcdApi, generation: int, is_forced: bool, is_continuous: bool, is_on_majority: bool
     ) -> None:
-        """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster."""
+        """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster.
+
+        Args:
+            is_on_majority: A majority of the replicas has stored the writes in the mirror on their own disks.
+        """
         await self.storage.verify_entries()
         entries: dict[str, bytes | None] = {EPOCH_KEY: b"0", **await self.storage.read_entries("")}
+        inheritance = _encode_inheritance(entries, self.storage.staged_write) if is_on_majority else None
         if (staged := self.storage.staged_write) is not None:
             entries.update(staged.changes)
-        entries.pop(GENERATION_KEY, None)
+        for key in (GENERATION_KEY, OWNER_KEY):
+            entries.pop(key, None)
         summary = self.storage.state.summary
         ancestor = Ancestor(generation, secrets.token_hex(8), summary.epoch, is_forced)
         entries[ANCESTRY_KEY] = msgspec.json.encode(extend_ancestry(summary.ancestry, ancestor))
         if not is_continuous:
             entries[HISTORY_KEY] = ancestor.id.encode()
+            entries[DATA_PREFIX + INHERITANCE_KEY] = inheritance
         batches = _split_entries(entries)
 
         async def write_batches() -> None:
@@ -228,7 +245,8 @@ class History:
     async def replace_entries(self, position: Position, entries: dict[str, bytes]) -> None:
         """Replace the mirror by `entries`, the content of etcd at `position`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(entries))
-        await self.storage.replace_entries(position.watermark, entries)
+        await self.storage.replace_entries(position.watermark, {**entries, OWNER_KEY: self._name.encode()})
+        self.owns_mirror = True
         self._unverified_digest, self._is_archived = None, False
         self.id = entries.get(HISTORY_KEY, b"").decode()
         self._resident_entries = _apply_resident({}, entries)
@@ -350,6 +368,13 @@ def _apply_resident(entries: Entries, changes: Changes) -> Entries:
         if key.startswith(DATA_PREFIX + RESIDENT_PREFIX)
     }
     return {key: value for key, value in (entries | resident).items() if value is not None}
+
+
+def _encode_inheritance(mirrored: Changes, staged: StagedWrite | None) -> bytes:
+    keys = [key for key, value in (staged.changes if staged else {}).items() if value != mirrored.get(key)]
+    staged_keys = frozenset(key.removeprefix(DATA_PREFIX) for key in keys)
+    history_id = (mirrored.get(HISTORY_KEY) or b"").decode()
+    return msgspec.json.encode(Inheritance(history_id, staged_keys), order="deterministic")
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:
