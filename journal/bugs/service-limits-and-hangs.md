@@ -14,5 +14,6 @@ Found by independent testers and a reviewer (models).
 
 An unexpected exception in an index, a download or an export also no longer ends a following client.
 
-**Rejected.** Deleting ledger entries out of order: a new leader would reopen the grants that a deleted entry had closed. So a long-lived grant that is
-lost, or of a paused round, still keeps later entries stored until it expires. It holds up no budget but its own.
+**Entries behind a lost grant.** A long-lived grant that was lost, or of a paused round, still kept all later ledger entries stored until it expired. Deleting out of order would let a new
+leader reopen the grants that a deleted entry had closed. An entry now leaves out of order unless it closed an unexpired grant of an entry that is still stored. So only the entries that
+continue the long-lived run's own grants stay (`test_stored_entries_give_a_new_leader_the_open_grants_that_the_previous_one_had`).

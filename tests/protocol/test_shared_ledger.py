@@ -1,8 +1,11 @@
 """One ledger under several runs, and under settings that change between two leaders."""
 
+import random
+
+import pytest
 from msgspec.structs import replace
 
-from fallowmere.protocol.ledger import Ledger, OpenAttempt
+from fallowmere.protocol.ledger import Ledger, LedgerEntry, OpenAttempt
 from fallowmere.protocol.messages import Grant, Statement
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.window import get_request_bound
@@ -73,3 +76,41 @@ def test_each_grant_stays_charged_for_the_lifetime_of_its_own_run():
     for now, expected in ((111.0, {"a": 0, "b": 1000}), (601.0, {"a": 0, "b": 0})):
         write_entry(scheduler, "first", 1, now=now)
         assert scheduler.ledger.get_usages(now) == expected
+
+
+def test_lost_grant_with_a_long_timeout_keeps_no_expired_entries_of_another_run():
+    scheduler = Scheduler(Ledger(BUDGET), PARENTS, epoch=1, now=0.0)
+    write_entry(scheduler, "first", 1, banks="a", grant_seconds=1e6)
+    writes = [
+        write_entry(scheduler, "second", number, banks="b", now=200.0 * number) for number in range(100)
+    ]
+    stored_count = len(writes) - sum(len(write.obsolete) for write in writes)
+    assert stored_count < 10
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_stored_entries_give_a_new_leader_the_open_grants_that_the_previous_one_had(seed):
+    rng, ledger, stored, now = random.Random(seed), Ledger(BUDGET), {}, 0.0
+    for sequence in range(1, 200):
+        now += rng.uniform(0, 40)
+        closed = tuple((grant.sequence, grant.bank) for grant in ledger.open_grants if rng.random() < 0.4)
+        grants = tuple(Grant(sequence, bank, "left", sequence, 0, 1000, now) for bank in rng.sample("abc", 2))
+        statement = Statement(
+            incarnation=grants[0].incarnation, number=sequence, bytes_by_bank={"a": 7}, closed_grants=closed
+        )
+        run, grant_seconds = rng.choices([("short", 10.0), ("long", 1500.0)], [9, 1])[0]
+        stored[sequence] = LedgerEntry(
+            sequence=sequence,
+            time=now,
+            run_id=run,
+            round=sequence,
+            attempt=0,
+            grants=grants,
+            grant_seconds=grant_seconds,
+            statements=(statement,),
+        )
+        for obsolete in ledger.pop_obsolete_entries(now):
+            del stored[obsolete]
+        ledger.apply_entry(stored[sequence])
+        successor = Ledger(BUDGET, stored.values())
+        assert set(successor.open_grants) == set(ledger.open_grants)

@@ -6,7 +6,7 @@ never hastens it, whatever the wall clocks say.
 """
 
 import heapq
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
@@ -77,13 +77,18 @@ class _RunGrants:
 
 @dataclass(frozen=True, slots=True)
 class _StoredEntry:
-    """What decides the expiry of a `LedgerEntry`. Its grants to `banks` are charged until `expiry_time`."""
+    """What decides the expiry of a `LedgerEntry`. Its grants to `banks` are charged until `expiry_time`.
+
+    Attributes:
+        closed_sequences: The entries of the grants that its statements have closed.
+    """
 
     time: float
     expiry_time: float
     stream: str | None
     round: int
     banks: tuple[str, ...]
+    closed_sequences: set[int] = field(default_factory=set)
 
 
 class Ledger:
@@ -105,6 +110,8 @@ class Ledger:
         self.shared_bytes = self.max_reservable_bytes - self._connection_reserve
         self.budget = budget
         self._entries: OrderedDict[int, _StoredEntry] = OrderedDict()
+        # The entries that `_pop_independent_entries` has yet to examine.
+        self._unexamined_sequences: deque[int] = deque()
         # A heap of the expiry time and the sequence number of each entry with grants.
         self._grant_expiries: list[tuple[float, int]] = []
         self._metered: defaultdict[str, SlidingWindow] = defaultdict(
@@ -121,6 +128,8 @@ class Ledger:
         self.time = 0.0
         for entry in entries:
             self.apply_entry(entry)
+        # The statement that closed an expired grant may be deleted.
+        self._release_expired_grants(self.time)
 
     @property
     def open_grants(self) -> Iterable[Grant]:
@@ -164,9 +173,9 @@ class Ledger:
         self.sequence, self.time = entry.sequence, entry.time
         expiry_time = entry.time + entry.grant_seconds + self._window_seconds
         banks = tuple(grant.bank for grant in entry.grants)
-        self._entries[entry.sequence] = _StoredEntry(
-            entry.time, expiry_time, entry.run_id, entry.round, banks
-        )
+        stored = _StoredEntry(entry.time, expiry_time, entry.run_id, entry.round, banks)
+        self._entries[entry.sequence] = stored
+        self._unexamined_sequences.append(entry.sequence)
         if banks:
             heapq.heappush(self._grant_expiries, (expiry_time, entry.sequence))
         self._is_last_entry_empty = not (entry.grants or entry.statements)
@@ -180,6 +189,7 @@ class Ledger:
                 # A stored statement may stem from an abandoned history, which used the same sequence numbers.
                 if (grant := self._open_grants.get(grant_id)) and grant.incarnation == statement.incarnation:
                     self._release_grant(grant_id)
+                    stored.closed_sequences.add(grant.sequence)
         for grant in entry.grants:
             self._open_grants[grant.sequence, grant.bank] = grant
             self._reserved[grant.bank] += grant.reserved_bytes
@@ -191,15 +201,17 @@ class Ledger:
         # An entry that holds only the time and the attempts is superseded by the next one.
         superseded = (self._entries.popitem()[0],) if self._is_last_entry_empty else ()
         self._is_last_entry_empty = False
-        while self._grant_expiries and self._grant_expiries[0][0] < time:
-            for grant_id in self._list_open_grant_ids(heapq.heappop(self._grant_expiries)[1]):
-                self._release_grant(grant_id)
+        self._release_expired_grants(time)
         # Entries leave in order, because the statements of a later one close the grants of an earlier one.
         obsolete = takewhile(lambda sequence: self._is_obsolete(sequence, time), self._entries)
         sequences = tuple(islice(obsolete, MAX_DELETIONS_PER_ENTRY))
         for sequence in sequences:
             del self._entries[sequence]
-        return sequences + superseded
+        return (
+            sequences
+            + self._pop_independent_entries(time, MAX_DELETIONS_PER_ENTRY - len(sequences))
+            + superseded
+        )
 
     def get_usage(self, bank: str, time: float) -> int:
         """Return the metered and reserved bytes of `bank` in the window that ends at `time`."""
@@ -254,6 +266,26 @@ class Ledger:
             if grant.bank not in run.windows:
                 run.windows[grant.bank] = SlidingWindow(self._window_seconds)
             run.windows[grant.bank].charge(grant.reserved_bytes, entry.time)
+
+    def _release_expired_grants(self, time: float) -> None:
+        while self._grant_expiries and self._grant_expiries[0][0] < time:
+            for grant_id in self._list_open_grant_ids(heapq.heappop(self._grant_expiries)[1]):
+                self._release_grant(grant_id)
+
+    def _pop_independent_entries(self, time: float, max_count: int) -> tuple[int, ...]:
+        """Return obsolete entries behind a long-lived one, unless a stored grant needs their statements."""
+        queue, sequences = self._unexamined_sequences, list[int]()
+        while queue and len(sequences) < max_count:
+            # By then, grants of an ordinary lifetime have expired.
+            if (entry := self._entries.get(queue[0])) and entry.time + 2 * self._window_seconds >= time:
+                break
+            if entry and self._is_obsolete(queue[0], time):
+                closed_entries = filter(None, map(self._entries.get, entry.closed_sequences))
+                if all(closed.expiry_time < time for closed in closed_entries):
+                    sequences.append(queue[0])
+                    del self._entries[queue[0]]
+            queue.popleft()
+        return tuple(sequences)
 
     def _get_max_usage(self, byte_count: int) -> int:
         """Return the highest usage at which a bank can reserve `byte_count` bytes."""
