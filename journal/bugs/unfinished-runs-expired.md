@@ -30,3 +30,6 @@ tester had seen it open this release's directory and fail every unfinished run.
 
 **Tests.** `tests/replication/test_expiries.py`, `tests/runs/test_retention.py`, `tests/replication/test_finished_runs.py`, and the `expiry` script of
 the consensus simulation.
+
+**The audit again.** It inferred from `rounds.count` that a run had finished. A first run that began without a count, was ended by one, expired, and had it raised then looked like one at its
+interim version, and its deleted states were reported as lost. The audit now reads the expiries from the replicas' mirrors (`tests/audit/test_expiry_writes.py`).

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from fallowmere.audit.chain import Chain
 from fallowmere.audit.event_logs import LeaderBehind, NodeLog, Notice, get_committed_round
-from fallowmere.audit.files import BLOB_DIRECTORY_NAME, STAGED_FILE_NAME, read_verified
+from fallowmere.audit.files import BLOB_DIRECTORY_NAME, STAGED_FILE_NAME, read_expired_rounds, read_verified
 from fallowmere.audit.leaders import LeaderEvidence
 from fallowmere.audit.report import Findings
 from fallowmere.audit.settings_history import SettingsHistory
@@ -78,7 +78,12 @@ def check_blobs(
             rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
         elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
             rounds_by_blob[record.state] = record.round
-    if settings.may_delete_finished_runs and is_finished_run(chain.records, round_count):
+    is_expired = bool(chain.records) and any(
+        read_expired_rounds(directory).get(chain.records[-1].run_id) == head_round
+        for directory in replica_directories.values()
+    )
+    # 8324d74 expired runs without a write.
+    if is_expired or (settings.may_delete_finished_runs and is_finished_run(chain.records, round_count)):
         # A run that is kept may have the same early states.
         states = {record.state for record in (chain.records[0], *chain.records[-2:-1])}
         paths = (

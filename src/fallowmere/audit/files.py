@@ -1,9 +1,10 @@
-"""Content-addressed files of replicas and banks.
+"""The files of replicas and banks.
 
 Their names are restated here, so that the audit imports nothing from the code that it checks.
 """
 
-from contextlib import suppress
+import sqlite3
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -11,6 +12,7 @@ import msgspec
 from fallowmere.hashing import DIGEST_LENGTH, compute_digest
 
 BLOB_DIRECTORY_NAME = "blobs"
+MIRROR_FILE_NAME = "mirror.sqlite"
 PAYLOAD_DIRECTORY_NAME = "payloads"
 RUNS_DIRECTORY_NAME = "runs"
 STAGED_FILE_NAME = "staged.bin"
@@ -39,6 +41,19 @@ def read_payload(bank_directory: Path, run: str, digest: str) -> bytes | None:
         read_verified(path / PAYLOAD_DIRECTORY_NAME, digest) for path in (*run_directories, bank_directory)
     )
     return next(filter(None, copies), None)
+
+
+def read_expired_rounds(state_directory: Path) -> dict[str, int]:
+    """Return the last round of each stream whose states a replicated write lets this replica delete."""
+    rounds: dict[str, int] = {}
+    # `immutable` takes no lock and creates no file. A replica checkpoints each transaction.
+    uri = f"{(state_directory / MIRROR_FILE_NAME).absolute().as_uri()}?mode=ro&immutable=1"
+    with suppress(sqlite3.Error, msgspec.DecodeError), closing(sqlite3.connect(uri, uri=True)) as connection:
+        for (value,) in connection.execute(
+            "SELECT value FROM entries WHERE key GLOB 'data/expiry/streams/*'"
+        ):
+            rounds |= msgspec.json.decode(value, type=dict[str, int])
+    return rounds
 
 
 def _read_file(path: Path) -> bytes | None:
