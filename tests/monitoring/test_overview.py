@@ -255,3 +255,11 @@ def test_failure_quotes_no_exception(error):
 )
 def test_durations(seconds, expected_text):
     assert format_duration(seconds) == expected_text
+
+
+@pytest.mark.parametrize(("timeout_seconds", "is_stalled"), [(10.0, True), (10_000.0, False)])
+def test_first_round_of_another_run_is_judged_by_its_own_timeout(timeout_seconds, is_stalled):
+    round_seconds = 20.0 if is_stalled else 5_000.0
+    other = create_leader(round=1, round_seconds=round_seconds, timeout_seconds=timeout_seconds)
+    observation = create_observation(create_leader(), other_leaders={"other": other})
+    assert bool(create_overview(observation).stalled_runs) == is_stalled

@@ -179,15 +179,17 @@ def _describe_open_round(observation: Observation, leader: LeaderStatus, typical
     cause, explanation = shortage or _describe_work(leader)
     if leader.attempt:
         explanation += f" This round has had {format_count(leader.attempt, 'aborted attempt')}."
+    # `observation.run` may be another run than that of `leader`.
+    round_timeout_seconds = leader.timeout_seconds or observation.run.rounds.timeout_seconds
     if typical_seconds:
         timeout_seconds = max(STALL_SECONDS, STALL_ROUND_COUNT * typical_seconds)
         timeout_seconds *= 1 if shortage else SLOW_ROUND_FACTOR
     else:
-        timeout_seconds = observation.run.rounds.timeout_seconds
+        timeout_seconds = round_timeout_seconds
     has_quorum = leader.phase is Phase.COLLECTING and leader.contributed_count >= leader.quorum
     if has_quorum and leader.working_count > leader.overdue_count and not leader.sum_failure:
         # The round may be waiting for a slow bank.
-        timeout_seconds = max(timeout_seconds, observation.run.rounds.timeout_seconds)
+        timeout_seconds = max(timeout_seconds, round_timeout_seconds)
     if open_seconds > timeout_seconds:
         return Progress(
             RunState.STALLED, f"Stalled for {format_duration(open_seconds)}: {cause}", explanation

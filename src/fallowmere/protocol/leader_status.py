@@ -92,6 +92,7 @@ class StatusScan:
             idle_seconds=idle_seconds if math.isfinite(idle_seconds) else 0.0,
             typical_round_seconds=machine.measurements.round_durations.median_seconds,
             resume_seconds=delays[missing_count - 1] if waits_for_budget else None,
+            timeout_seconds=machine.policy.timeout_seconds,
             quorum=quorum,
             contributed_count=held_count,
             working_count=working_count,

@@ -69,6 +69,7 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
         suspended_aggregators: The cause for each aggregator that reports and is not used.
         sum_failure: Why the latest seal of the open round did not get its sums, if it did not.
         refusal_counts: The number of banks that refuse the run, for each reason.
+        timeout_seconds: The run's `rounds.timeout_seconds`.
     """
 
     epoch: int
@@ -94,3 +95,4 @@ class LeaderStatus(Struct, frozen=True, kw_only=True):
     run: str = ""
     busy_count: int = 0
     refusal_counts: dict[str, int] = {}
+    timeout_seconds: float | None = None
