@@ -69,3 +69,7 @@ revocations, as an aggregator does. If a later catalog lacks one, it returns its
 reports it. The revoked member is admitted until the first such bank connects.
 
 **Test.** `test_bank_returns_a_revocation_after_a_restore_of_all_whole_disks`.
+
+**No complete fix is possible on the servers.** After such a restore, every file and key of the servers is as it was before the revocation, so they must act as they would have after a power
+loss at that moment. Refusing the member means waiting for someone outside after every power loss. An earlier release's backup on new machines likewise equals an upgrade in place. While the member is admitted
+it can download, but a round merges it only with a quorum, and the first bank of that quorum that knows the revocation ends the admission.

@@ -41,3 +41,7 @@ entries as malformed, so they must be upgraded before `revoke`.
 
 **Tests.** `tests/test_serial_numbers.py`, `tests/protocol/test_cutoffs.py`, `test_revocation_covers_a_readmission_that_only_the_holder_knows` and its neighbours in
 `tests/provisioning/test_key_changes.py`, and the first two tests of `tests/provisioning/test_restored_revocations.py`.
+
+**The clock, tried again.** With a restored registry, `revoke` cannot know the time of the missing `rekey`, so any finite cutoff can be too low, and an infinite one ends the name for good.
+A margin only moves the problem, since a readmission must lie above it. A complete fix needs another scheme: a revocation names a member and a random number, and covers every certificate that does not list
+that number. That changes the certificates and five formats, for a fault that needs a restore, a lost `rekey` and a wrong clock together. It is not built.
