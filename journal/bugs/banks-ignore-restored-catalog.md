@@ -17,11 +17,16 @@ aside. Giving such runs new ids was rejected: a reboot of all replicas looks lik
 A second tester (a model) found one more use of the order of numbers: beside the exports of lost versions, a new version looked rolled back, so a head of
 a half-written table was never fitted again. Only versions that the catalog does not show to be lost count now (`tests/client/test_lost_versions.py`).
 
-**Limit.** If the replicas were also rebooted between the backup and the restore, neither history continues the other, and the revision decides. It
-follows the wall clock, so the restored leader's must not be behind the lost catalog's last change.
+**After a reboot between backup and restore,** neither history continues the other, so the revision decided, which follows the wall clock. If the lost leader's clock
+was ahead, or the restored one's behind, the banks kept the lost version. No rule at the bank can settle that: one that holds the lost catalog and receives the live one sees the
+same as one that holds the live catalog and meets an aggregator that was not restarted. Only a leader knows that it is live. A bank that keeps its catalog against one of a forked
+history therefore returns it, with its signature, on the path of lost revocations. The leader stores a higher revision. A replay changes nothing, and no bank can forge a revision.
+
+**Limits.** That needs the certificate of the lost catalog's signer to be valid. `status` names no lost finished runs or versions.
 
 **Cost.** One write and one catalog for each bank after a reboot of a majority; up to 140 bytes in the catalog.
 
 **Tests.** `test_bank_orders_catalogs_by_history_and_then_by_revision`, `test_restored_leader_supersedes_the_lost_catalog_without_a_change_of_the_runs`,
-`test_period_that_a_restore_repeats_gets_another_id`, and
+`test_period_that_a_restore_repeats_gets_another_id`,
+`test_banks_leave_a_lost_version_whose_leader_had_a_clock_that_was_ahead`, and
 `test_banks_follow_restored_replicas_to_their_version_and_into_a_run_that_begins_again`.

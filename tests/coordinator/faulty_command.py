@@ -7,8 +7,10 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 from fallowmere.cli.main import main
+from fallowmere.coordinator import run_store
 from fallowmere.coordinator.run_store import RunStore
 from fallowmere.stages import tree_schedule
 from fallowmere.training.server import ServerTrainer
@@ -48,6 +50,8 @@ def install_faults(directory):
                 time.sleep(0.1)
         return merge_round(self, state, *arguments)
 
+    if (directory / "clock-ahead").exists():
+        run_store.time = SimpleNamespace(time=lambda: time.time() + 3600)
     # The banks of these tests have few frauds.
     tree_schedule.MIN_FRAUD_COUNT = 0
     RunStore.write_change, ServerTrainer.merge_round = write_change_with_kills, merge_round_with_error

@@ -14,6 +14,7 @@ from fallowmere.client.model_store import read_version
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.replication.state_chain import read_stored_blob
+from fallowmere.replication.witness import get_witness_path
 from fallowmere.training.blobs import read_model_blob
 from tests.coordinator.service_deployment import ROUND_COUNT, start_service, wait_for_kill, write_fault
 from tests.support.deployment import WAIT_TIMEOUT_SECONDS, run_command
@@ -299,3 +300,22 @@ async def test_run_that_kills_its_leader_fails_and_one_that_was_merging_at_a_kil
             0,
             -signal.SIGKILL,
         }
+
+
+async def test_banks_leave_a_lost_version_whose_leader_had_a_clock_that_was_ahead(tmp_path):
+    async with start_service(tmp_path, coordinator_count=1) as deployment:
+        state_directory = deployment.get_state_directory(deployment.coordinators[0].name)
+        await deployment.wait_for_version(1)
+        await deployment.stop_servers()
+        shutil.copytree(state_directory, tmp_path / "backup", ignore=shutil.ignore_patterns("etcd"))
+        # As in a reboot, so that the restored history does not continue the lost one.
+        get_witness_path(state_directory).unlink()
+        fault_path = write_fault(deployment, "clock-ahead")
+        deployment.start_servers()
+        await deployment.wait_for_version(await deployment.promote_run(await deployment.submit()))
+        await deployment.stop_servers()
+        fault_path.unlink()
+        shutil.rmtree(state_directory)
+        shutil.copytree(tmp_path / "backup", state_directory)
+        deployment.start_servers()
+        await deployment.wait_for_version(1)

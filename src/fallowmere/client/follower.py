@@ -67,7 +67,9 @@ async def follow_runs(node: NodeConfig, export_lock_path: Path | None = None) ->
     with open_bank_state(node) as meter, lock_directory(models_directory / ".lock"):
         state_file = FollowerStateFile(node)
         tune_client_memory()
-        async with open_session(node, meter, state_file.state.catalog) as session:
+        async with open_session(
+            node, meter, state_file.state.catalog, state_file.state.signed_catalog
+        ) as session:
             await Follower(node, session, approvals, state_file, export_lock_path).reconcile_tasks()
 
 
@@ -115,7 +117,7 @@ class Follower:
             if key not in self._tasks:
                 self._tasks[key] = group.create_task(self._run_job(job, [*self._obsolete_tasks]))
         if catalog and catalog is not self._state_file.state.catalog:
-            self._state_file.set_catalog(catalog)
+            self._state_file.set_catalog(catalog, self._session.signed_catalog)
             runs, open_caches = list(filter(None, self._runs.values())), self._indexers.list_directories()
             await asyncio.to_thread(delete_unused_files, self._node, catalog, runs, open_caches)
 

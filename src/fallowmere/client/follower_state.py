@@ -22,6 +22,7 @@ class FollowerState(msgspec.Struct, kw_only=True):
     """What `status` shows, and the catalog before which the bank ignores all others.
 
     Attributes:
+        signed_catalog: `catalog` as it was received, for servers that have lost it in a restore.
         run_failures: The cause for each run that the client will try again, by its id.
         export_failures: Why `current` is not the catalog's current version, by the name of the model.
     """
@@ -29,6 +30,7 @@ class FollowerState(msgspec.Struct, kw_only=True):
     format_version: Literal[1] = 1
     models_directory: str
     catalog: Catalog | None = None
+    signed_catalog: bytes = b""
     run_failures: dict[str, str] = {}
     export_failures: dict[str, str] = {}
 
@@ -54,12 +56,13 @@ class FollowerStateFile:
         self.state = FollowerState(
             models_directory=str(node.get_models_directory().absolute()),
             catalog=stored.catalog if stored else None,
+            signed_catalog=stored.signed_catalog if stored else b"",
         )
         self._store_state()
 
-    def set_catalog(self, catalog: Catalog) -> None:
+    def set_catalog(self, catalog: Catalog, signed_catalog: bytes) -> None:
         """Replace the catalog, and forget the failures of the runs that it does not list."""
-        self.state.catalog = catalog
+        self.state.catalog, self.state.signed_catalog = catalog, signed_catalog
         failures = self.state.run_failures
         self.state.run_failures = {run: cause for run, cause in failures.items() if catalog.find_run(run)}
         self._store_state()

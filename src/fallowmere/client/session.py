@@ -87,6 +87,7 @@ class Session:
 
     Attributes:
         catalog: The newest signed catalog, once an aggregator has sent one.
+        signed_catalog: That catalog, or the stored one, as it was received.
         conflict_count: How often another process of this bank has taken over. That one sends bytes and
             payloads which this one does not know of, so every run must catch up again.
         usage_bytes: The bank's usage in the ledger, as of the latest `Charges`.
@@ -100,16 +101,19 @@ class Session:
         verifier: SignatureVerifier,
         revocation_proof: RevocationProof,
         stored_catalog: Catalog | None = None,
+        signed_catalog: bytes = b"",
     ) -> None:
         self.meter = meter
         self.verifier = verifier
         self.catalog: Catalog | None = None
+        self.signed_catalog = signed_catalog
         self.conflict_count = 0
         self.usage_bytes = 0
         self.changes = Signal()
         self._router = router
         self._revocation_proof = revocation_proof
         self._informed_channel: Channel | None = None
+        self._returned_proofs: set[bytes] = set()
         self._stored_catalog = stored_catalog
         self._channel: Channel | None = None
         self._has_charges = False
@@ -225,16 +229,27 @@ class Session:
         except CHANNEL_ERRORS as error:
             channel.fail(error)
 
+    async def _receive_catalog(self, channel: Channel, signed_catalog: bytes) -> None:
+        """Keep the newer catalog, and return to the servers what a restore has made them lose."""
+        proofs = [self._revocation_proof.content] * self._revocation_proof.compare_catalog(signed_catalog)
+        received = decode_catalog(self.verifier.verify_catalog(signed_catalog))
+        if (held := self.catalog or self._stored_catalog) and held.supersedes(received):
+            self.catalog = held
+            # Only a leader knows which of two forks is live. It then raises its revision.
+            proofs += [self.signed_catalog] * held.has_forked(received)
+        else:
+            self.catalog, self.signed_catalog = received, signed_catalog
+        if channel is not self._informed_channel:
+            self._informed_channel, self._returned_proofs = channel, set()
+        for proof in proofs:
+            if proof and proof not in self._returned_proofs:
+                self._returned_proofs.add(proof)
+                await channel.send_request(messages.ReturnedRevocations(proof))
+
     async def _handle_notice(self, channel: Channel, notice: messages.Notice, blobs: Blobs) -> None:
         match notice:
             case messages.CatalogUpdate():
-                proof = self._revocation_proof
-                if proof.compare_catalog(notice.signed_catalog) and channel is not self._informed_channel:
-                    self._informed_channel = channel
-                    await channel.send_request(messages.ReturnedRevocations(proof.content))
-                received = decode_catalog(self.verifier.verify_catalog(notice.signed_catalog))
-                held = self.catalog or self._stored_catalog
-                self.catalog = held if held and held.supersedes(received) else received
+                await self._receive_catalog(channel, notice.signed_catalog)
             case messages.Charges():
                 self.meter.catch_up(notice.charges)
                 self._has_charges = True
@@ -256,12 +271,14 @@ class Session:
 
 @asynccontextmanager
 async def open_session(
-    node: NodeConfig, meter: Meter, stored_catalog: Catalog | None = None
+    node: NodeConfig, meter: Meter, stored_catalog: Catalog | None = None, signed_catalog: bytes = b""
 ) -> AsyncIterator[Session]:
     """Yield a session of the bank `node` that is connecting. On exit, all its connections are closed."""
     async with open_router(node, meter) as router, open_task_group() as group:
         proof = RevocationProof(node.credentials, node.state_directory)
-        session = Session(router, meter, SignatureVerifier(node.credentials), proof, stored_catalog)
+        session = Session(
+            router, meter, SignatureVerifier(node.credentials), proof, stored_catalog, signed_catalog
+        )
         task = group.create_task(session.serve())
         yield session
         task.cancel()

@@ -18,6 +18,7 @@ from fallowmere.protocol.records import CommitRecord, encode_record
 from fallowmere.protocol.refusals import ProtocolViolationError, Reason, RefusalError
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.replica import Replica
+from fallowmere.runs.catalog import decode_catalog
 from fallowmere.runs.requests import MAX_REQUEST_BYTES, OperatorRequest, SubmitRun
 from fallowmere.runs.state import UnknownIdError
 from fallowmere.transport.guard import REVOCATION_WAIT_SECONDS
@@ -35,7 +36,7 @@ from fallowmere.transport.revocation_requests import Revocation
 from fallowmere.transport.revocations import AUTHORITY_DELEGATE_NAME
 from fallowmere.transport.routes import MAX_SERVER_MESSAGE_BYTES
 from fallowmere.transport.server import get_peer, read_body, send_blob
-from fallowmere.transport.signatures import read_revocations
+from fallowmere.transport.signatures import read_revocations, read_signed_catalog
 
 
 async def handle_link(election: Election, request: web.Request) -> web.StreamResponse:
@@ -173,6 +174,8 @@ async def handle_revocation(
         # Servers repeat their revocations at each start, which must not unseal a round.
         if peer.role is Role.OPERATOR or not serials.issubset(election.runner.leader.revoked_serials):
             await election.runner.revoke_certificates(serials)
+        if peer.role is Role.AGGREGATOR:
+            await _supersede_catalog(election, bytes(body))
     except LeadershipLostError as error:
         raise RefusalError(Reason.NOT_LEADER, str(error)) from error
     return web.Response(status=web.HTTPNoContent.status_code)
@@ -182,6 +185,17 @@ async def handle_revocations_request(recovery: RevocationRecovery, request: web.
     """Answer with the revoked serial numbers that this replica knows."""
     get_peer(request, Role.OPERATOR, Role.COORDINATOR)
     return web.json_response(body=msgspec.json.encode(recovery.get_report()))
+
+
+async def _supersede_catalog(election: Election, proof: bytes) -> None:
+    """Raise the revision above that of `proof`, which a bank may have kept from a lost history."""
+    credentials = election.node.credentials
+    encoded = read_signed_catalog(proof, load_certificate(credentials.ca_path), credentials.revocations)
+    if (service := election.service) is None:
+        raise LeadershipLostError("this coordinator is no longer the leader")
+    if encoded:
+        revision = decode_catalog(encoded).revision
+        await service.store.update_state(lambda state: state.supersede_revision(revision))
 
 
 def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials) -> frozenset[int]:

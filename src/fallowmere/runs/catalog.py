@@ -82,6 +82,11 @@ class Catalog(Struct, frozen=True, kw_only=True):
             return self._continues_history(other)
         return self.revision > other.revision
 
+    def has_forked(self, other: "Catalog") -> bool:
+        """Return whether neither history is or continues the other, so that a restore may have lost one."""
+        is_related = self._continues_history(other) or other._continues_history(self)
+        return not is_related and self.histories[-1:] != other.histories[-1:]
+
     def _continues_history(self, other: "Catalog") -> bool:
         return other.histories[-1] in self.histories[:-1] if other.histories else bool(self.histories)
 

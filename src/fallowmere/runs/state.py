@@ -74,6 +74,10 @@ class ServiceState(Struct, frozen=True, kw_only=True):
             return self
         return replace(self, histories=(*self.histories, history_id)[-MAX_HISTORY_COUNT:])
 
+    def supersede_revision(self, revision: int) -> "ServiceState":
+        """Make the catalog newer than one of a lost history that has `revision`."""
+        return replace(self, revision=revision + 1) if revision > self.revision else self
+
     def put_run(self, entry: RunEntry) -> "ServiceState":
         """Add or replace `entry`."""
         return replace(self, runs=self.runs | {entry.id: entry})
@@ -126,7 +130,7 @@ def complete_change(previous: ServiceState, state: ServiceState, now: float) -> 
     state = replace(state, runs=runs, schedules=schedules, specs=specs)
     if create_catalog(state) == create_catalog(previous):
         return state
-    return replace(state, revision=max(previous.revision + 1, int(now * 1000)))
+    return replace(state, revision=max(previous.revision + 1, state.revision, int(now * 1000)))
 
 
 def create_catalog(state: ServiceState) -> Catalog:

@@ -10,7 +10,7 @@ from fallowmere.events import log_event
 from fallowmere.files import write_atomically
 from fallowmere.protocol.refusals import ProtocolViolationError
 from fallowmere.transport.identity import Credentials, load_certificate
-from fallowmere.transport.signatures import read_revocations
+from fallowmere.transport.signatures import read_revocations, read_signed_catalog
 
 PROOF_FILE_NAME = "revocation-proof.bin"
 
@@ -32,6 +32,10 @@ class RevocationProof:
             return read_revocations(proof, self._authority, self._revocations)
         except ProtocolViolationError:
             return frozenset()
+
+    def read_catalog(self, proof: bytes) -> bytes | None:
+        """Return the encoded catalog in `proof`, or None if it is invalid at present."""
+        return read_signed_catalog(proof, self._authority, self._revocations)
 
     def compare_catalog(self, signed_catalog: bytes) -> bool:
         """Return whether `signed_catalog` lacks a revocation of `content`. Keep it if it has more."""

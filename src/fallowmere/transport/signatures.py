@@ -149,6 +149,14 @@ class SignatureVerifier:
         return statement.catalog
 
 
+def read_signed_catalog(signed: bytes, authority: x509.Certificate, revocations: Revocations) -> bytes | None:
+    """Return the encoded catalog in `signed`, or None if that is no catalog of a signer who is valid now."""
+    try:
+        return _verify_statement(signed, _CatalogStatement, authority, revocations).catalog
+    except ProtocolViolationError:
+        return None
+
+
 def read_revocations(signed: bytes, authority: x509.Certificate, revocations: Revocations) -> frozenset[int]:
     """Return the revoked serials in a signed catalog, or in a proof that protocol version 2 has stored.
 
