@@ -61,6 +61,7 @@ class Workload:
         self.damaged_names = set()
         self.foreign_names = set()
         self.has_whole_states = False
+        self.snapshot_rate = 0.05
         self.is_paused = False
         self.needs_all_replicas = True
         self.replicas = None
@@ -163,7 +164,7 @@ class Workload:
     def _merge_round(self, leadership, parent, **changes):
         """Return the record after `parent` and its blobs. Every twentieth round or so is a snapshot."""
         content = self._states[parent.state] if parent else b""
-        is_snapshot = parent is None or self.has_whole_states or self._rng.random() < 0.05
+        is_snapshot = parent is None or self.has_whole_states or self._rng.random() < self.snapshot_rate
         added, view = self._rng.randbytes(8), self._rng.randbytes(8)
         content = (content[-8:] if self.has_whole_states else content) + added
         state = content if is_snapshot else added

@@ -57,6 +57,8 @@ def test_override_recovers_from_a_damaged_seed_without_the_third_replica():
 
 def test_committed_round_without_an_intact_copy_is_given_up_only_with_its_directory():
     async def inject_faults(replicas, workload, _):
+        # The latest round must build on the damaged one.
+        workload.snapshot_rate = 0.0
         await workload.wait_for_recovery(round_count=3)
         damaged, lagging, absent = get_machines(replicas)
         await replicas.kill_replica(lagging.name)
