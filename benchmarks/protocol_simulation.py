@@ -14,6 +14,7 @@ from collections import Counter
 import click
 
 from tests.simulation.planted_bugs import PLANTED_BUGS, find_revealing_seed
+from tests.simulation.service_world import run_service_schedule
 from tests.simulation.world import PROFILES, run_schedule
 
 
@@ -23,7 +24,7 @@ def run_schedules(profile: str, seeds: range) -> bool:
     coverage: Counter[str] = Counter()
     violations, virtual_seconds, round_count = {}, 0.0, 0
     for seed in seeds:
-        result = run_schedule(seed, profile)
+        result = run_service_schedule(seed) if profile == "service" else run_schedule(seed, profile)
         coverage.update(result.history.coverage)
         virtual_seconds += result.virtual_seconds
         round_count += len(result.history.commits) - 1
@@ -54,7 +55,7 @@ def find_planted_bugs(seeds: range) -> bool:
 @click.command(help=__doc__)
 @click.option("--schedules", "schedule_count", type=click.IntRange(min=1), default=10_000, show_default=True)
 @click.option("--first-seed", type=int, default=0, show_default=True)
-@click.option("--profile", type=click.Choice(list(PROFILES)), default="mixed", show_default=True)
+@click.option("--profile", type=click.Choice([*PROFILES, "service"]), default="mixed", show_default=True)
 @click.option("--planted-bugs", is_flag=True, help="Search the schedules for each planted bug instead.")
 def main(schedule_count: int, first_seed: int, profile: str, planted_bugs: bool) -> None:
     seeds = range(first_seed, first_seed + schedule_count)

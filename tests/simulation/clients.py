@@ -102,6 +102,7 @@ class _Client:
             decode_value(value),
             min_bank_count,
             is_oversized,
+            head.masking,
         )
         return value, payload, envelope
 
@@ -239,9 +240,12 @@ class HonestClient(_Client):
         if not self._has_pinned_holders(assignment):
             channel.socket.send_message(Decline(run))
             return
-        if not participant.get_reusable_payload(
+        stored = participant.get_reusable_payload(
             self._progresses[run], attempt, self._scenario.runs[run].policy
-        ):
+        )
+        # After a restore, an attempt's number can return with another secret.
+        masking = self._get_parent(assignment).masking
+        if not stored or self._world.history.computations[stored.digest].masking != masking:
             await self._world.compute_update(self._name, assignment.max_seconds)
             if self._world.faults.draw_event(self._scenario.abstention_rate):
                 self._world.history.coverage["abstention"] += 1

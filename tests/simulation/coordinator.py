@@ -97,7 +97,7 @@ class _StoredRun:
         return RunIdentity(self._world.draw_stream(), FIRST_RUN, encode_spec(self.spec))
 
 
-class _RunFactory(RunFactory):
+class SimulatedRunFactory(RunFactory):
     def __init__(self, world, replica):
         self.stored_run = _StoredRun(world, replica)
         self._replica = replica
@@ -202,7 +202,7 @@ async def run_coordinator(world, replica):
             for stream in leadership.list_streams():
                 await leadership.read_head(stream)
             async with open_epoch_masking(name, replica, leadership, holders, KeyVerifier()) as masking:
-                factory = _RunFactory(world, replica)
+                factory = world.create_factory(replica)
                 if factory.stored_run.policy is not scenario.policy:
                     world.history.quorums[leadership.epoch] = factory.stored_run.policy.quorum
                 service = RunService(factory, _UnsignedIndex(), replica, leadership, masking)

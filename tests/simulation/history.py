@@ -28,6 +28,7 @@ class Computation(NamedTuple):
     value: int
     min_bank_count: int = 1
     is_oversized: bool = False
+    masking: bytes = b""
 
 
 class Release(NamedTuple):

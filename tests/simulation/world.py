@@ -22,7 +22,7 @@ from tests.simulation.aggregator import Aggregator
 from tests.simulation.clients import ClientDisk, GreedyClient, HonestClient
 from tests.simulation.clocks import get_process_time
 from tests.simulation.connections import Network
-from tests.simulation.coordinator import run_coordinator
+from tests.simulation.coordinator import SimulatedRunFactory, run_coordinator
 from tests.simulation.faults import MAX_OUTAGE_SECONDS
 from tests.simulation.history import History, Release
 from tests.simulation.operator_faults import OperatorFaultInjector
@@ -144,6 +144,9 @@ class World:
             if (record.spec_id, record.round) == (run, round_number)
         )
 
+    def create_factory(self, replica):
+        return SimulatedRunFactory(self, replica)
+
     def draw_stream(self):
         return f"{self.rng.getrandbits(128):032x}"
 
@@ -177,6 +180,12 @@ class World:
             violations["liveness"] = f"no progress after these numbers of commits: {counts}"
         if causes := {run: cause for run, cause in self.history.failures.items() if not self._may_fail(run)}:
             violations.setdefault("no_crash", f"runs have failed: {causes}")
+        violations = self.check_history(extra_checks) | violations
+        return Result(self.history, violations, virtual_seconds)
+
+    def check_history(self, extra_checks):
+        """Return the first counterexample to each property that `history` violates."""
+        violations = {}
         for name, check in checks.DEPLOYMENT_PROMISES.items():
             if counterexample := next(check(self.history, self.scenario.policy), None):
                 violations[name] = counterexample
@@ -185,7 +194,7 @@ class World:
             for name, check in {**checks.PROMISES, **extra_checks}.items():
                 if counterexample := next(check(history, plan.policy), None):
                     violations.setdefault(name, f"run {run}: {counterexample}")
-        return Result(self.history, violations, virtual_seconds)
+        return violations
 
     def _may_fail(self, run):
         plan, cause = self.scenario.runs[run], self.history.failures[run]

@@ -1,0 +1,200 @@
+"""The operator of a run service: extensions, rollbacks, reboots and restores, also within a round."""
+
+import asyncio
+import copy
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fallowmere.concurrency import get_loop_time
+from fallowmere.errors import InputError
+from fallowmere.protocol.records import compute_record_digest
+from fallowmere.replication.leadership import LeadershipLostError
+from fallowmere.replication.reports import Phase
+from fallowmere.runs.model_changes import change_model
+from fallowmere.runs.requests import ConfirmModelChange, PromoteVersion, RollBackVersion
+from fallowmere.runs.status import RunEvent
+from tests.simulation.operator_faults import OperatorFaultInjector
+
+# These are also injected at every phase of a round.
+PHASE_KINDS = ("extend_run", "cancel_run", "pause_run", "reboot_replicas", "restore_replicas")
+# What a restore sets back in the history. Banks keep their meters and their progress.
+_RESTORED_FIELDS = (
+    *("commits", "entries", "acceptances", "releases", "reads", "uploads"),
+    *("stops", "revocation_times", "sealed_rounds", "quorums"),
+)
+
+
+class ServiceFaultInjector(OperatorFaultInjector):
+    """Adds the kinds of fault that need a whole service.
+
+    Attributes:
+        lost_runs: The runs of which a restore has lost a round. The operator cancels them.
+    """
+
+    def __init__(self, world):
+        super().__init__(world)
+        self.lost_runs = set()
+        self._restore_count = 0
+        self._is_restoring = False
+        self._command = None
+
+    @property
+    def is_idle(self):
+        """Whether the faults and the operator's commands are over."""
+        is_commanding = self._command is not None and not self._command.done()
+        return not (self._is_active() or self._is_restoring or is_commanding)
+
+    async def inject_at_failpoint(self, coordinator, phase, round_number):
+        kinds = [kind for kind in PHASE_KINDS if kind in self._scenario.fault_kinds]
+        if kinds and self.draw_event(self._scenario.step_fault_rate):
+            self._world.history.coverage[f"{(kind := self._rng.choice(kinds))}_at:{phase}"] += 1
+            self._schedule_call(self._rng.uniform(0, 0.02), getattr(self, kind))
+        return await super().inject_at_failpoint(coordinator, phase, round_number)
+
+    async def inject_at_takeover(self, service):
+        for run in sorted(self.lost_runs & service.store.state.runs.keys()):
+            if not service.store.state.runs[run].status.has_ended:
+                await service.apply_event(run, RunEvent.CANCEL)
+        await super().inject_at_takeover(service)
+
+    def cancel_run(self):
+        """Rarely, so that enough runs finish for one to expire."""
+        if self._rng.random() < 0.3:
+            super().cancel_run()
+
+    def extend_run(self):
+        policy = self._world.policy
+        self._world.policy = replace(policy, round_count=policy.round_count + self._rng.randint(1, 2))
+        self.crash_leader()
+
+    def reboot_replicas(self):
+        self._world.history.replica_restore_times.append(get_loop_time())
+        for name in self._world.coordinator_names:
+            self._world.replicas.kill_replica(name, loses_power=True)
+            self._schedule_call(self._rng.uniform(0.01, 1.0), self._world.replicas.start_replica, name)
+
+    def restore_replicas(self):
+        """Copy the newest disk now, and restore every replica from it after a while."""
+        machines = [item for item in self._world.replicas.machines.values() if item.storage]
+        statuses = {machine: machine.replica.get_status() for machine in machines}
+        if self._is_restoring or len(machines) < self._scenario.replica_count:
+            return
+        source = max(machines, key=lambda machine: statuses[machine].report.position)
+        status = statuses[source]
+        if source.is_running and status.report.phase is Phase.SERVING and not status.missing_blob_count:
+            self._is_restoring = True
+            fields = {name: copy.copy(getattr(self._world.history, name)) for name in _RESTORED_FIELDS}
+            restore = self._restore_replicas(source.read_relative_files(), status.report.summary.head, fields)
+            self._tasks.append(asyncio.ensure_future(restore))
+
+    async def _restore_replicas(self, backup, head, fields):
+        world, history = self._world, self._world.history
+        await asyncio.sleep(self._draw_outage())
+        while any(machine.is_running for machine in world.replicas.machines.values()):
+            await asyncio.gather(
+                *(world.replicas.kill_replica(name, True) for name in world.coordinator_names)
+            )
+        for name in world.processes:
+            world.stop_process(name)
+        world.violations |= world.check_history({})
+        world.lost_releases += history.releases
+        kept_streams = set()
+        for _, record in history.commits:
+            if record.log_index < head.round or compute_record_digest(record) == head.digest:
+                kept_streams.add(record.run_id)
+            else:
+                self._abandon_run(record.spec_id, has_begun=record.run_id in kept_streams)
+        # The world's main loop holds this list.
+        history.commits[:] = fields.pop("commits")
+        vars(history).update(fields)
+        history.replica_restore_times.append(get_loop_time())
+        history.restored_banks.update(self._scenario.honest_banks)
+        history.coverage["restore"] += 1
+        world.published_records.clear()
+        for name, machine in world.replicas.machines.items():
+            machine.restore_relative_files(backup)
+            world.replicas.start_replica(name)
+        for name in world.processes:
+            world.start_process(name)
+        self._restore_count, self._is_restoring = self._restore_count + 1, False
+        self.resumed_at = max(self.resumed_at, get_loop_time())
+
+    def _abandon_run(self, run, has_begun):
+        """A following bank forgets an execution whose round 0 is lost, and joins no cancelled run."""
+        world = self._world
+        for bank, disk in world.client_disks.items():
+            world.history.private_states.pop((bank, run), None)
+            disk.progresses = [{key: item for key, item in disk.progresses[-1].items() if key != run}]
+            if has_begun:
+                world.ended_runs[bank].add(run)
+        if has_begun:
+            self.lost_runs.add(run)
+            world.discard_run(run)
+            self._request_event(run, RunEvent.CANCEL)
+
+    def change_version(self):
+        """Promote or roll back without naming a version, and repeat that until an answer arrives."""
+        if self._command is None or self._command.done():
+            self._command = asyncio.ensure_future(self._repeat_command(self._rng.random() < 0.6))
+
+    async def _repeat_command(self, is_rollback):
+        world, restore_count, name, promotions = self._world, self._restore_count, None, ()
+        while self._restore_count == restore_count:
+            await asyncio.sleep(0.1)
+            if not (models := await self._send_request(lambda state: state)):
+                if name is None and not self._is_active():
+                    return
+                continue
+            if name is None:
+                name = max(models, key=lambda item: (len(models[item].promotions), self._rng.random()))
+                promotions = models[name].promotions
+            series = models.get(name) if self._restore_count == restore_count else None
+            if series is None:
+                return
+            request = (
+                RollBackVersion(name, series.current_number, is_implicit=True)
+                if is_rollback
+                else PromoteVersion(name, series.next_number - 1, is_implicit=True)
+            )
+            if self.draw_event(0.3):
+                self._schedule_call(self._rng.uniform(0, 0.02), self.crash_leader)
+            try:
+                models = await self._send_change(request)
+            except InputError:
+                return
+            if models is None or self.draw_event(0.4) or self._restore_count != restore_count:
+                world.history.coverage["lost_answer"] += 1
+                continue
+            world.history.coverage["rollback" if is_rollback else "promotion"] += 1
+            if (result := models[name].promotions)[: len(promotions) - 1] != promotions[:-1]:
+                world.violations["versions"] = f"one command changed the promotions {promotions} to {result}"
+            if change := models[name].unconfirmed_change:
+                with suppress(InputError):
+                    await self._send_change(ConfirmModelChange(name, change))
+            return
+
+    async def _send_change(self, request):
+        return await self._send_request(lambda state: change_model(state, request, get_loop_time()))
+
+    async def _send_request(self, change):
+        """Return the models after `change`, or None without an answer. Raise the leader's `InputError`."""
+
+        async def answer_request(service):
+            try:
+                # The real handler also confirms first that it still leads.
+                await service._leadership.write({})
+                return (await service.store.update_state(change)).models
+            except (InputError, LeadershipLostError) as error:
+                return error
+
+        if not self._world.services:
+            return None
+        name, service = self._rng.choice([*self._world.services.items()])
+        task = self._world.replicas.machines[name].process.spawn(answer_request(service))
+        await asyncio.wait([task])
+        if task.cancelled() or isinstance(answer := task.result(), LeadershipLostError):
+            return None
+        if isinstance(answer, InputError):
+            raise answer
+        return answer
