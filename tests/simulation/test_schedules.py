@@ -112,7 +112,9 @@ def test_leader_failover_makes_no_bank_upload_twice():
 @pytest.mark.parametrize("profile", ["concurrent", "masked_failover"])
 def test_banks_decrypt_only_committed_views(profile):
     coverage, (draw_scenario, extra_checks) = Counter(), PROFILES[profile]
-    for seed in range(10):
+    for seed in range(100):
+        if seed >= 10 and coverage["lost_leadership"]:
+            break
         rng = random.Random(seed)
         world = World(replace(draw_scenario(rng), view_bytes=MIN_EARLY_VIEW_BYTES), rng)
         result = world.run_checks(seed, extra_checks)
