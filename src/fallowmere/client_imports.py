@@ -3,8 +3,13 @@
 import gc
 import os
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
+
+# The monotonic time at which the imports of this client's process began. The process has run no other client.
+client_start_time: ContextVar[float | None] = ContextVar("client_start_time", default=None)
 
 
 class _PandasBlocker:
@@ -16,6 +21,7 @@ class _PandasBlocker:
 @contextmanager
 def limit_client_imports() -> Iterator[None]:
     """Import without garbage collections, BLAS threads and pandas. A custom model can import pandas later."""
+    client_start_time.set(time.monotonic())
     # A bank multiplies on one thread, and each further one spins at its start.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Arrow's own allocator would fault in other pages than those that NumPy has freed.

@@ -247,3 +247,19 @@ def test_meter_works_where_its_copy_cannot_be_written(tmp_path, clock):
     with open_with_copy(open_client_meter, tmp_path, 1_000_000) as meter:
         meter.count_bytes(1000)
     assert read_meter(tmp_path / "state").total_bytes == 1000
+
+
+@pytest.mark.parametrize("import_seconds", [1, 3, 4, 60])
+def test_imports_pay_for_one_connection_at_most(tmp_path, clock, import_seconds):
+    times, ends_at = [], clock[0] + WINDOW_SECONDS
+    while (start_time := clock[0]) < ends_at:
+        clock[0] += import_seconds
+        with open_client_meter(tmp_path, create_policy(40_000_000), start_time=start_time) as meter:
+            assert meter.get_connection_delay() == pytest.approx(max(3.9 - import_seconds, 0), abs=0.1)
+            clock[0] += meter.get_connection_delay() + 1e-3
+            meter.count_bytes(HANDSHAKE_BYTES)
+            times.append(clock[0])
+            assert meter.get_connection_delay() > 2
+        for path in tmp_path.iterdir():
+            path.unlink()
+    assert len(times) * HANDSHAKE_BYTES <= get_reserve(40_000_000)

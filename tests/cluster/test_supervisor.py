@@ -15,7 +15,9 @@ from fallowmere.errors import FallowmereError, InputError
 @pytest.fixture
 def open_node(tmp_path, monkeypatch):
     (tmp_path / "statement_server.py").write_text(
-        "from fallowmere.cluster.forkserver import ForkServer\nForkServer(exec).serve_requests()"
+        "from fallowmere.cluster.forkserver import ForkServer, client_start_time\n"
+        "client_start_time.set(0.0)\n"
+        "ForkServer(exec).serve_requests()"
     )
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(supervisor, "RESTART_DELAY_SECONDS", 0)
@@ -72,3 +74,11 @@ async def test_exit_of_the_fork_server_is_reported(tmp_path):
             # Lets the event loop finish closing the request pipe.
             await asyncio.sleep(1)
             await spawner.dispatch_replies()
+
+
+async def test_only_the_first_child_of_a_name_inherits_the_start_time(open_node):
+    statement = b"from fallowmere.client_imports import *; assert client_start_time.get() is None"
+    crashes = []
+    async with open_node() as node:
+        await node.run_node(statement, crashes.append)
+    assert len(crashes) == 1

@@ -59,6 +59,7 @@ class Meter:
     With a `connection_reserve`, the bucket draws on that instead, and also limits connections after the
     catch-up. Without a stored meter it starts empty. Each process thus pays for its connections with its own
     lifetime, and all of them together stay within the reserve, however often the disk is lost.
+    `start_time` is the monotonic time at which that lifetime began, if that was before this meter's creation.
     """
 
     def __init__(
@@ -68,6 +69,7 @@ class Meter:
         is_usage_known: bool = True,
         connection_reserve: int = 0,
         copy_directory: Path | None = None,
+        start_time: float | None = None,
     ) -> None:
         self._files = MeterFiles(state_directory, copy_directory)
         record = self._files.read_record()
@@ -85,8 +87,9 @@ class Meter:
             # A stored meter may have been rolled back, so it is trusted for one connection only.
             min_ends_at = self._read_clock() + self._start_burst_seconds
             max_ends_at = min_ends_at + CONNECTION_BYTES / self._start_bytes_per_second
-            ends_at = max(self._start_debt_ends_at, min_ends_at) if record.boot_id else max_ends_at
-            self._start_debt_ends_at = min(ends_at, max_ends_at)
+            prepaid_seconds = 0.0 if start_time is None else time.monotonic() - start_time
+            ends_at = self._start_debt_ends_at if record.boot_id else max_ends_at - prepaid_seconds
+            self._start_debt_ends_at = min(max(ends_at, min_ends_at), max_ends_at)
         self._window = SlidingWindow(policy.window_seconds, record.charges)
         self._total_bytes = record.total_bytes + record.unsettled_bytes
         self._allowance = 0
@@ -225,7 +228,7 @@ def read_usage(state_directory: Path, window_seconds: float) -> int:
 
 
 def open_client_meter(
-    state_directory: Path, policy: Policy, copy_directory: Path | None = None
+    state_directory: Path, policy: Policy, copy_directory: Path | None = None, start_time: float | None = None
 ) -> closing[Meter]:
     """Return the meter of the client, which has all of the budget but `get_export_share`."""
     budget_bytes = policy.budget_bytes - get_export_share(policy.budget_bytes)
@@ -238,6 +241,7 @@ def open_client_meter(
             is_usage_known=False,
             connection_reserve=reserve,
             copy_directory=copy_directory,
+            start_time=start_time,
         )
     )
 

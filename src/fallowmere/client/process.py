@@ -22,6 +22,7 @@ from fallowmere.client.predictions import check_predictions_path
 from fallowmere.client.session import Session, open_session
 from fallowmere.client.uploads import UploadBuilder
 from fallowmere.client.worker import RunUnavailableError, Worker
+from fallowmere.client_imports import client_start_time
 from fallowmere.config import NodeConfig
 from fallowmere.data.files.interruption import interrupt_on
 from fallowmere.data.files.layout import TEST
@@ -62,8 +63,9 @@ def open_bank_state(node: NodeConfig) -> Iterator[Meter]:
         with lock_directory(directory):
             open_event_log(directory)
             back_up_category_key(node)
-            # Its token bucket for connections fills while the tables are indexed.
-            with open_client_meter(directory, node.run.get_policy(), get_copy_directory(node)) as meter:
+            # Its token bucket for connections fills during the imports and while the tables are indexed.
+            policy, start_time = node.run.get_policy(), client_start_time.get()
+            with open_client_meter(directory, policy, get_copy_directory(node), start_time) as meter:
                 yield meter
     except OSError as error:
         if error.errno not in _FULL_DISK_ERRNOS:

@@ -19,6 +19,7 @@ from typing import NoReturn
 
 import msgspec
 
+from fallowmere.client_imports import client_start_time
 from fallowmere.errors import INPUT_ERROR_EXIT_CODE, FallowmereError, InputError
 
 REAP_INTERVAL_SECONDS = 0.02
@@ -55,6 +56,7 @@ class ForkServer:
     def __init__(self, run_task: Callable[[bytes], None]) -> None:
         self._run_task = run_task
         self._names_by_pid: dict[int, str] = {}
+        self._spawned_names: set[str] = set()
         self._replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
         # Output of preloaded user code must not be mistaken for a reply.
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
@@ -90,6 +92,7 @@ class ForkServer:
             self._run_child(request, parent_pid)
         os.setpgid(pid, pid)
         self._names_by_pid[pid] = request.name
+        self._spawned_names.add(request.name)
         self._send_reply(Started(request.name, pid))
 
     def _run_child(self, request: SpawnRequest, parent_pid: int) -> NoReturn:
@@ -100,6 +103,9 @@ class ForkServer:
             if os.getppid() == parent_pid:
                 self._replies.close()
                 _redirect_streams(Path(request.log_path))
+                if request.name in self._spawned_names:
+                    # This server's lifetime has paid for a connection of the previous child with that name.
+                    client_start_time.set(None)
                 self._run_task(request.task)
                 exit_code = 0
         except FallowmereError as error:
