@@ -1,0 +1,56 @@
+# The two ends of the main job, and the banks' background work
+
+## Problem
+
+At 915eace, round 3 of the [main job](where-the-time-goes.md) committed after 15.3 s, and 99% of the banks had version 1 only 16.5 s after its commit. Ten banks share a machine with two vCPUs.
+The event logs of that run showed that the order of the work cost more than its amount.
+
+| Observation | Figure |
+| --- | --- |
+| A machine's ten first indexes ran at once, and all ended last | Round 1 had 9 or 10 banks on each of five machines. Its median computation took 1.05 s, for 0.1 s of work. |
+| A bank [without a stored meter](bugs/handshakes-forgotten-with-disk.md) waits 3.9 s before it connects, and that began after the imports | The leader was ready at 4.7 s. The median bank began to wait at 3.1 s, and was connected at 7.5 s. |
+| Index builds of idle priority slowed the rounds | The 90th percentile of a computation was 0.65 s until 30 s, and 0.45 s afterwards. |
+| A prefetch arrives when the neighbours begin to compute | With two computations on a machine, their 90th percentile was 0.58 s beside a bank's first preparation, and 0.39 s without. |
+| The slowest exports shared their machine with the further cycle | The median machine computed 8 uploads before its last export, after 9.5 s. The five slowest computed 11 to 21, and took 13 to 22 s. |
+| The model's download is not the limit | It reached half of the banks in 1.4 s and all in 3.7 s, while the others' exports filled the cores. |
+
+## Changes
+
+`work_priority.py` orders the work through locks on single bytes of one file. A bank has its own file, and the banks of one fork server on a separate machine share one.
+**Clients that are started one by one on the same machine do not share it.** A lock can be tested without taking it, so an idle process never blocks a round. Every wait is bounded.
+
+The local runs have ten real-size banks on two Xeon cores, and six servers on two others. The machine was loaded.
+
+| Change | Gain by itself |
+| --- | --- |
+| One first index for each core at a time, paused during computations | The first two banks had their index at 2.0 s instead of 3.6 s, and the last at 5.1 instead of 4.8 s. One pair of runs. |
+| The same for complete indexes, and pages only after them | Six were complete by 22 s instead of two. The same pair. |
+| Computations wait for first exports, at most 15 s | All ten exports took 10.9 instead of 22.4 s. The same pair, in which several exports had to build their index. |
+| A preparation waits for the neighbours' computations, at most 1 s | Rounds of 0.51, 0.52 and 0.48 s instead of 0.51, 0.53 and 0.55 s, which is within the noise. The reason to keep it is the count above. |
+| The wait for the first connection counts from the start of the imports | Round 1 committed at 5.6, 4.9 and 4.9 s instead of 6.4, 6.1 and 6.1 s. |
+| An export verifies the cache once, loads no head that it has just fitted, and computes row keys only for rows that it scores | 0.54 to 0.50 CPU s with the small network. With the large one it is within the noise of 0.9 s. The tensors have the same bits. |
+| The client compares only the head of its export with the stored head | It read and hashed 21 MB after 4, 6 and 10 s, while its neighbours exported. Counted, not timed. |
+| The census reads no masks | 100 to 75 ms |
+| The fork server imports the cache builder, and plain ids skip a regular expression | 2.5% of a first index, in three of three pairs. The caches have the same bytes. |
+
+The meter's bound is unchanged: each process pays for a connection with its own lifetime. A restarted child of a fork server gets no credit for the server's.
+
+## What did not help, or was not built
+
+| Idea | Result |
+| --- | --- |
+| A heap in huge pages for the export and the first index | A tenth to a quarter fewer page faults, and the same CPU time |
+| Counting a chunk's distinct values before sorting them | No gain: hashing the values is the cost. |
+| An export process that draws and encodes its rows during training | Not built. Those are about 15% of the export. The sample depends on the final source weights, and the cache must be verified again before the fit. |
+| The leader pauses after a first version | Not built. It does not know how long the exports take, and clients that follow no run would wait in vain. |
+| A bank leaves the run while it exports | Not built. It would split the selection groups, and lose its position in its rows. |
+| Preparations in a thread of low priority, which needs no shared file | Not built. A descheduled thread may hold the interpreter lock, and its priority cannot be raised when an assignment arrives. |
+| Forking the index builder from the export server | Not built. It would save 0.25 of about 1.8 CPU s, which no round waits for any more. |
+
+## What stands in the way
+
+- **An export takes 0.9 CPU s, and its profile is flat.** A third is the forward pass over 60,000 rows for the head, 18,000 for the calibration and 30,000 for the input limits, and 15% the Newton steps.
+  Eleven of them on two vCPUs take over 6 s. Less needs fewer rows, which changes the quality.
+- **A first index takes 0.6 CPU s.** Arrow's decoding of 24M values is 37%, and nothing else has 10%. It serves a large part of the first cycle, so it was not made smaller.
+- **The first connection** waits 3.9 s for the budget's sake, and the servers need about as long.
+- **One machine with 600 banks** spends about 1.2 CPU s a bank on its start, index, head and scores: a tenth of its 7,000 s, extrapolated from 40 banks. These changes hardly affect that job.
