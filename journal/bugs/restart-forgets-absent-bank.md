@@ -23,7 +23,7 @@ Those two numbers are a judgement, and not measured.
 A bank can also go down after the restart. Up to 50 banks are therefore counted again in the last 40% of the training, each once. The contributors of one round would not do: with dropouts, no round has all.
 
 **A new bank hid an absent one.** Counts cannot tell them apart: a tester saw 0.293 fall to 0.099 that way. Above 50 banks, one that stopped during the run was not noticed either.
-When training ends, the leader now reads the names in the commit records: those of the last 40% of this training, and of each of the last seven runs behind the parent and the baseline.
+When training ends, the leader now reads the names in the commit records: those of this training after its first quarter, and of each of the last seven runs behind the parent and the baseline.
 If too many are missing, it merges that round again with their number, which the state's header stores for the audit. The tester's case keeps 0.283.
 
 | Design | Why not |
@@ -31,8 +31,23 @@ If too many are missing, it merges that round again with their number, which the
 | Hashed names in the model | Every bank downloads it, and could confirm a guessed member |
 | A secret of each bank, summed into the model | A lost state directory or a new key would look like an absence |
 | The names in the last record | A random subset under dropouts |
-| Every contributor of the earlier runs | A bank whose budget ends early in each run would block all restarts for good |
+| Every contributor of the earlier runs, whatever its share | A bank whose budget ends early in each run would block all restarts for good |
 | Names as an input of every merge | Changes each stored state, and knows nothing about the versions of earlier releases |
+
+**A bank that came back was forgotten too.** My first rule asked only for one contribution in the last 40%, like the count. But a pattern is learned in the middle of the training, while the steps are large.
+Five drawn banks, training in rounds 3 to 45, all versions promoted:
+
+| The bank misses | Change of its AP, seeds 102, 104 and 105 |
+| --- | --- |
+| Rounds 3 to 12 | +2%, +9%, +5% |
+| Rounds 13 to 22 | -29%, -8%, -10% |
+| Rounds 13 to 32 | -51%, -23%, -35% |
+| Rounds 36 to 44 | +4%, +3%, +10% |
+| 30% at random | -5%, +6%, -3% |
+| 60% at random | -30%, -15%, -20% |
+
+So a bank is absent if it misses a quarter of its turns, and over three standard deviations of the other banks' dropouts. Its turns are its highest share in the earlier runs, so a bank that is always slow blocks nothing.
+The cost is a day without a new network if a client is down for a fifth of a small consortium's training.
 
 A revoked bank is not expected by name. The counts still protect it for seven runs, because a coordinator cannot see that `rekey` has readmitted it.
 

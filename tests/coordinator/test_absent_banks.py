@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from fallowmere.coordinator.absent_banks import MAX_ANCESTOR_COUNT, AbsenceCheck
@@ -19,11 +20,11 @@ RECORD_TIME = EPOCH_SECONDS + 1000
 
 
 class History:
-    """A service whose first version has the banks `cohort` in each round."""
+    """A service whose first version has the banks `cohort` in each round, or else `cohorts`."""
 
-    def __init__(self, cohort="abc"):
+    def __init__(self, cohort="abc", cohorts=None):
         self.service, self.revoked_serials = create_service_with_version(), []
-        self._cohorts = {"first": [cohort] * ROUND_COUNT}
+        self._cohorts = {"first": cohorts or [cohort] * ROUND_COUNT}
 
     def start_run(self, cohorts, **fields):
         self.run = self.service.submit_run(**fields)
@@ -56,11 +57,42 @@ class History:
         (["ab", "bc", "ca"] * 3, None),
         (["bcd"] * 5 + ["abcd"] * 15, None),
         (["b", "c"], None),
+        (["abc"] * 12 + ["bc"] * 10 + ["abc"] * 22, AbsentBanks(1, 0)),
+        (["bc"] * 28 + ["abc"] * 16, AbsentBanks(1, 0)),
+        (["abc"] * 20 + ["bc"] * 5 + ["abc"] * 19, None),
     ],
-    ids=["replaced", "stopped", "added", "dropouts", "late", "too short"],
+    ids=[
+        "replaced",
+        "stopped",
+        "added",
+        "dropouts",
+        "late",
+        "too short",
+        "interrupted",
+        "returned",
+        "briefly down",
+    ],
 )
 def test_new_bank_does_not_hide_an_absent_one(cohorts, expected):
     assert History().count_absent_banks(cohorts) == expected
+
+
+def test_bank_that_was_as_slow_in_the_parent_is_not_absent():
+    cohorts = ["abc", "bc", "bc"]
+    assert History(cohorts=cohorts * 3).count_absent_banks(cohorts * 14) is None
+    assert History().count_absent_banks(cohorts * 14) == AbsentBanks(1, 0)
+
+
+@pytest.mark.parametrize("dropout_rate", [0.05, 0.3])
+def test_random_dropouts_are_rarely_taken_for_an_absence(dropout_rate):
+    rng, names = np.random.default_rng(0), np.array([f"bank-{index}" for index in range(20)])
+    results = [
+        History(names.tolist()).count_absent_banks(
+            [names[rng.random(len(names)) > dropout_rate].tolist() for _ in range(44)]
+        )
+        for _ in range(50)
+    ]
+    assert results.count(None) >= 44
 
 
 def test_cold_start_lacks_the_bank_of_its_baseline():

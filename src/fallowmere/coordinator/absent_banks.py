@@ -4,26 +4,63 @@ Banks download the models and get no list of members, so a model stores only its
 records have the names (journal/bugs/restart-forgets-absent-bank.md).
 """
 
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
+import math
+import statistics
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import islice
+from typing import NamedTuple
 
 from fallowmere.bilevel.default.restart import has_enough_banks
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.state import ServiceState
 from fallowmere.serial_numbers import get_revocation_time
-from fallowmere.stages.presence import MIN_MEAN_CONTRIBUTION_COUNT, START_SHARE
+from fallowmere.stages.presence import MIN_MEAN_CONTRIBUTION_COUNT
 from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, AbsentBanks
 
 # A bank that took part in none of this many of a model's latest runs has left, as under BANK_COUNT_DECAY.
 MAX_ANCESTOR_COUNT = 7
 # Of a run with more contributions, only evenly spaced rounds are read.
 _MAX_READ_CONTRIBUTION_COUNT = 10_000
-# With fewer contributions for each bank in all its rounds, a run is too short to show who is absent.
-_MIN_TOTAL_CONTRIBUTION_COUNT = 2
+# A bank loses little if it misses this first share of the training, and then this share of its turns.
+_IGNORED_SHARE, _MAX_MISSED_SHARE = 0.25, 0.25
+# It may also miss this many turns, and this many standard deviations of random dropouts.
+_MAX_MISSED_COUNT, _MAX_DEVIATION_COUNT = 3, 3
+_MIN_EXPECTED_COUNT = 2  # With fewer turns, a bank that is present may have had none.
 
 _RunHead = tuple[str, int]  # A run's stream and last round.
+
+
+class _Activity(NamedTuple):
+    """A bank's contributions to a run over the usual number, at most 1, and the time of its last one."""
+
+    share: float
+    last_time: float
+
+
+@dataclass(frozen=True)
+class _Participation:
+    """The number of each bank's contributions to `round_count` rounds."""
+
+    counts: Counter[str]
+    round_count: int
+
+    @cached_property
+    def usual_count(self) -> int:
+        """The median of `counts`, or 0."""
+        return statistics.median_high(self.counts.values() or [0])
+
+    def is_missing(self, name: str, share: float) -> bool:
+        """Return whether the bank `name` has contributed far less than `share` of `usual_count`."""
+        expected_count, count = share * self.usual_count, self.counts[name]
+        if not count:
+            return expected_count >= _MIN_EXPECTED_COUNT
+        deviation = math.sqrt(expected_count * max(1 - expected_count / self.round_count, 0))
+        margin = max(_MAX_MISSED_SHARE * expected_count, _MAX_MISSED_COUNT, _MAX_DEVIATION_COUNT * deviation)
+        return count < expected_count - margin
 
 
 @dataclass(frozen=True)
@@ -49,48 +86,44 @@ class AbsenceCheck:
             return None
         revoked_serials = frozenset(await self.read_revoked_serials())
         parent_banks, baseline_banks = (
-            {name for run in runs for name in _omit_revoked(run_banks[run], revoked_serials)}
+            _merge_activities([run_banks[run] for run in runs], revoked_serials)
             for runs in (parent_runs, baseline_runs)
         )
         first_round = max((last + 1 for stream, last in parent_runs if stream == head.run_id), default=1)
-        present = await self._read_late_banks(head, contributions, first_round, parent_banks | baseline_banks)
-        if present is None:
+        if (participation := await self._read_own_rounds(head, contributions, first_round)) is None:
             return None
+        parent_count = _count_missing_banks(parent_banks, participation)
         # A run that lacks banks of its parent keeps that network, with what they have taught it.
-        parent_count = _count_missing_banks(parent_banks, present)
-        baseline_count = _count_missing_banks(baseline_banks, present | parent_banks)
+        baseline_count = _count_missing_banks(baseline_banks, participation, exempt_names=parent_banks)
         return AbsentBanks(parent_count, baseline_count) if parent_count or baseline_count else None
 
-    async def _read_banks(self, stream: str, last_round: int) -> dict[str, float]:
-        """Return the time of each bank's last contribution, if that was late in the training of a run.
-
-        A bank that leaves every run early, for example for lack of budget, must not block all later ones.
-        """
+    async def _read_banks(self, stream: str, last_round: int) -> dict[str, _Activity]:
+        """Return the banks of the training rounds of an earlier run."""
         last = await self.get_record(stream, last_round)
         stride = 1 + last_round * max(len(last.contributions), last.quorum) // _MAX_READ_CONTRIBUTION_COUNT
         records = [await self.get_record(stream, number) for number in range(1, last_round, stride)]
         records = [record for record in records if EVALUATION_ROUNDS_METRIC not in record.metrics]
-        late_records = records[int(START_SHARE * len(records)) :]
-        return {entry.bank: record.time for record in late_records for entry in record.contributions}
+        records = records[int(_IGNORED_SHARE * len(records)) :]
+        times = {entry.bank: record.time for record in records for entry in record.contributions}
+        counts = Counter(entry.bank for record in records for entry in record.contributions)
+        usual_count = _Participation(counts, len(records)).usual_count
+        return {name: _Activity(min(counts[name] / usual_count, 1), time) for name, time in times.items()}
 
-    async def _read_late_banks(
-        self,
-        head: CommitRecord,
-        contributions: Collection[Contribution],
-        first_round: int,
-        expected: set[str],
-    ) -> set[str] | None:
-        """Return the banks of the last rounds of training, or None if too few rounds have passed to tell."""
-        present, contribution_count = {entry.bank for entry in contributions}, len(contributions)
-        first_late_round = first_round + START_SHARE * (head.round + 1 - first_round)
+    async def _read_own_rounds(
+        self, head: CommitRecord, contributions: Collection[Contribution], first_round: int
+    ) -> _Participation | None:
+        """Return the contributions to this run's training, or None if it has had too few rounds."""
+        counts, round_count = Counter(entry.bank for entry in contributions), 1
+        first_counted_round = first_round + _IGNORED_SHARE * (head.round + 1 - first_round)
         for round_number in range(head.round, first_round - 1, -1):
-            had_turns = contribution_count >= max(MIN_MEAN_CONTRIBUTION_COUNT * len(present), 1)
-            if expected <= present or (had_turns and round_number < first_late_round):
-                return present
+            had_turns = counts.total() >= max(MIN_MEAN_CONTRIBUTION_COUNT * len(counts), 1)
+            if had_turns and round_number < first_counted_round:
+                break
             record = await self.get_record(head.run_id, round_number)
-            present.update(entry.bank for entry in record.contributions)
-            contribution_count += len(record.contributions)
-        return present if contribution_count >= _MIN_TOTAL_CONTRIBUTION_COUNT * len(present) else None
+            counts.update(entry.bank for entry in record.contributions)
+            round_count += bool(record.contributions)
+        participation = _Participation(counts, round_count)
+        return participation if participation.usual_count >= _MIN_EXPECTED_COUNT else None
 
 
 def _list_parent_runs(state: ServiceState, entry: RunEntry) -> list[_RunHead]:
@@ -115,11 +148,23 @@ def _list_ancestor_runs(state: ServiceState, name: str, number: int | None) -> l
     return list(islice(iterate_runs(number), MAX_ANCESTOR_COUNT)) if name in state.models else []
 
 
-def _omit_revoked(times: Mapping[str, float], revoked_serials: frozenset[int]) -> list[str]:
-    """Return the banks of `times` that have contributed since their latest revocation, if any."""
-    return [name for name, time in times.items() if time > get_revocation_time(name, revoked_serials)]
+def _merge_activities(
+    runs: Sequence[Mapping[str, _Activity]], revoked_serials: frozenset[int]
+) -> dict[str, float]:
+    """Return each bank's highest share in `runs`, unless it has been revoked since."""
+    shares: dict[str, float] = {}
+    for activities in runs:
+        for name, activity in activities.items():
+            if activity.last_time > get_revocation_time(name, revoked_serials):
+                shares[name] = max(shares.get(name, 0.0), activity.share)
+    return shares
 
 
-def _count_missing_banks(expected: set[str], present: set[str]) -> int:
-    """Return the number of `expected` banks that are not `present`, or 0 if so many may be absent."""
-    return 0 if has_enough_banks(len(expected & present), len(expected)) else len(expected - present)
+def _count_missing_banks(
+    shares: Mapping[str, float], participation: _Participation, exempt_names: Collection[str] = ()
+) -> int:
+    """Return how many banks have fallen far below their `shares`, or 0 if so many may be absent."""
+    count = sum(
+        name not in exempt_names and participation.is_missing(name, share) for name, share in shares.items()
+    )
+    return 0 if has_enough_banks(len(shares) - count, len(shares)) else count
