@@ -1,11 +1,14 @@
 """What a restart keeps of its parent's category tables."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
 from fallowmere.bilevel.default import restart
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER
 from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.stages import paired_losses
 from fallowmere.stages.baseline import MISSING_BANK_METRIC
 from fallowmere.stages.mixture import LACKS_BANKS_METRIC
 from fallowmere.stages.schedule import RESTART_METRIC
@@ -92,6 +95,18 @@ def test_same_rows_are_new_under_another_source_column(parent, tmp_path, source,
     for _ in range(3):
         simulator.run_round(simulator.bank_ids)
     assert restart.is_restarted(simulator.state.get_arrays()) == is_restarted
+
+
+def test_gains_beyond_the_limit_still_say_which_share_is_best(tmp_path, monkeypatch):
+    untrained = create_simulator(tmp_path / "first", 0, round_count=2)
+    finish_run(untrained)
+    parent = untrained.server.export_model(untrained.state)
+    simulator = create_simulator(tmp_path / "second", 0, round_count=6, parent=parent)
+    monkeypatch.setattr(paired_losses, "MAX_DIFFERENCE", 0.001)
+    with mock.patch.object(paired_losses, "report_losses", wraps=paired_losses.report_losses) as report:
+        assert finish_run(simulator)[-1] == "comparison"
+    upload = paired_losses.report_losses(*report.call_args.args)
+    assert upload["difference/1"][0] < 1.1 * upload["difference/0"][0] < 0
 
 
 def test_restart_on_too_few_frauds_replaces_no_parent_that_had_enough(parent, tmp_path):

@@ -418,7 +418,7 @@ class EvaluationBank:
             reference, *others = (
                 item._replace(losses=factor**2 * item.losses) for item in (reference, *others)
             )
-            reference, *others = paired_losses.scale_to_largest_gain(reference, others)
+        reference, *others = paired_losses.scale_to_largest_gain(reference, others)
         return paired_losses.report_losses(reference, others, weight), task.private
 
     def _score_baseline(self, bank: Bank, task: BankTask, seed: int) -> _VersionScores:
