@@ -20,7 +20,30 @@ judges the promotion by the true probabilities. Its limits: no promoted version 
 **The limits are missed in 6 of 93.** Five cost one bank 11% to 22%, and one cost the mean 3.5%. No clearly better version was rejected. The three rejected ones were cold starts
 without a bank, which would have lost 13% to 36%.
 
-**Probable cause.** All six have a newly trained network. Each generated bank has a narrow pattern of its own, which one training finds and the next misses: a cold start after a shift by one day
-cost one bank 25% on seed 102. The comparison sums over the banks, and its 95% interval of about 0.02 to 0.03 nats is wider than such a loss.
+## The cause
 
-**Not tried.** A vote of each significantly harmed bank, or a rule that a new network must be better by its point estimate. Both would also reject better versions.
+All six have a newly trained network. Each drawn bank has a narrow pattern of its own, which one training finds and the next misses: a cold start after a shift by one day
+cost one bank 25% on seed 102. The generator's consortia show it too. In 20 restarts of six banks on tables that grew by 5%, one bank lost 10% to 26% five times.
+
+**The comparison cannot see it.** I recorded each bank's own paired difference, in standard errors, beside its true change of AP: 126 banks of retrainings on seeds 102 to 137. The correlation is 0.33.
+The six that lost 5% to 13% were at -0.6 to +0.8, and three of the four below -1 had gained. A vote of harmed banks would therefore reject at random. A bank's hundred held-out frauds are too few.
+
+## What failed
+
+A restart would have to forget less. I tried starting it from a mix of the parent's encoder and the random one (shrink and perturb), and averaging the result with the parent.
+
+| Restart | Drawn consortia: mean, worst bank | Generator, four restarts in a row, against a cold start | Generator, an added column |
+| --- | --- | --- | --- |
+| **From the random encoder** (kept) | 15 seeds: +7.3%, -17.7% | +1.3%, +0.2%, -1.3%, -1.2% | +41%, +19%, +14%, +3.5% |
+| With half of the parent's, averaged unless that is worse | 15 seeds: +9.9%, -3.6% | -5.7%, -0.7%, -8.5%, -4.6% | +19%, +5%, +9%, +2.4% |
+| With a quarter of it | 8 seeds: +5.4% (before: +4.4%), -13.4% | | |
+| From the random encoder, always averaged | 8 seeds: -19%, -43% | | |
+| The same, averaged unless that is worse | | +0.8%, +0.1%, -1.2%, -0.7% | +41%, +20%, +13%, +3.2% |
+
+Each figure is one run in the simulator. On the drawn seeds, half of the parent was always delivered without averaging. The chains are `drifting-100`, `drifting-102`, `typical-113` and `disputed-101`, from 80% of the rows; the added columns are on `drifting-100`, `typical-113`, `disputed-101` and `irregular-111`.
+
+Half of the parent removed every violation on the drawn seeds, and I nearly kept it. Those consortia are undertrained, so any memory helps. The generator's are stopped before they fit their false labels,
+and the same memory accumulates those, and hides a new column. The held-out loss cannot choose between the two cases, because it rewards fitted false labels. Averaging alone changed neither the mean nor the worst bank (-20% against -26%).
+
+**Open.** Only scoring with both networks would halve the variance without that bias. It doubles a model's size and the time to score a row.
+An extension is still compared by the networks alone. It keeps its trees, and its network changes only if it is significantly better, so I found no case in which that matters.
