@@ -29,7 +29,8 @@ its candidates during the round. **A new page of rows** replaced the bank's `Ban
 
 Four rounds at each of six banks of `real-typical-101`, on recorded views of steps 14 to 18, with one refresh of the curvature among them. Times are CPU milliseconds of `train_masked` and `prepare_batches`.
 The old and the new version ran at once on one core of a loaded Intel Xeon, and that on several cores. With fixed sampling rates, the new uploads differ from the old by 0.1% of their norm.
-A real client spends about 15 ms more in a round on its view, its masks, its progress file and its connection, so the arithmetic is what matters.
+A real client spends about 15 ms more in a round on its view, its masks, its progress file and its connection, so the arithmetic is what matters. With ten real clients on three cores,
+all changes took the CPU time from a grant to its payload from 261 to 209 ms, and that between rounds from 93 to 75 ms. That is one run each.
 
 ## Changes
 
@@ -46,10 +47,12 @@ That is one run with all five versions on one core. A preparation with a pilot f
 The products ran at 34% to 48% of the core's rate on registers, and now run at 55% to 66%. A tile of 32 rows passes through all layers. Only the activations' arguments are stored, and the backward
 pass recomputes activations and slopes for 128 rows at a time. It transposes each gradient in registers, so that the weights' gradient needs no sums across lanes.
 Training on Intel now also uses the 14-bit reciprocal root. Exact scores have the same bits as before.
+With bfloat16, the median direction differs from that in float32 by 2%, as before. With AVX2, training takes as long as before.
 
 **Scores with 8-bit operands.** The candidates' scores only set sampling rates, so any precision leaves the gradient unbiased. AVX-512 VNNI multiplies bytes at four times the rate of float32, and twice that of
 bfloat16. The ranges of the activations come from 512 of the rows. The logits, whose deviation is 1.3, then have an error of 0.05. Under the exact logits, the second moment of the head's gradient over the kept rows is
-1.134 times that over all candidates, against 1.131 with exact scores and 6.1 with uniform rates; at worst it rose by 0.8% in 62 selections. Other processors score as they train.
+1.134 times that over all candidates, against 1.131 with exact scores and 6.1 with uniform rates; at worst it rose by 0.8% in 62 selections.
+In a simulated run of 100 steps, the error stayed below 0.06 and that rise below 0.7%. Other processors score as they train.
 
 **Whitening.** Each batch's direction is whitened once, which serves the local step, the upload and the covariances. That is 16 products with triangular factors, of 0.66 ms each.
 Before, a round had 9 full ones of 1.16 ms and their squaring, and 8 more with covariances. Split or small factors and custom models use NumPy, and there a round without covariances has 16 products instead of 10.
@@ -63,6 +66,8 @@ Before, a round had 9 full ones of 1.16 ms and their squaring, and 8 more with c
 | The two members on two threads, now that a pass releases the GIL once | The local steps took 86 and 97 ms on two pinned cores against 71 and 103 in turn, for up to 90% more CPU time. |
 | The same with a lock that only the kernels release | 83 and 71 ms. The machine's load varied more than that. Unpinned, Linux kept both threads on one core. |
 | bfloat16 on Intel without AMX | Its instruction has half the rate of float32: 80 against 164 GFLOP/s. |
+| One forward pass for the fit, the fraud labels and the trusted rows | 180 and 191 against 183 and 190 ms. It saves 2,400 rows, but the fit then reads a strided view of a larger array. |
+| The likelihood's offsets once for each batch, and their normalizer in the kernel | Under 1 ms. |
 | Masks, seeds and envelopes before the view | Not built: all masking takes 3 to 5 ms, of which the streams are 1 to 2. |
 | Drawing the fraud labels before the view | Not built: 4 ms, and their rates would lag one round. |
 | Starting the private fit from the last round's | Not built: 3 of about 7 Newton steps, or 2 ms, and a bank could stay in a local minimum of the latent classes. |
