@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from llvmlite import binding
 
+from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.fraud.network import Network
 from fallowmere.models.kernels.dense import DenseKernels, create_unit_map, run_forward
 from fallowmere.models.kernels.quantization import quantize_layers
 from fallowmere.models.kernels.table_sums import sum_by_index
@@ -147,3 +149,23 @@ def test_quantized_layers_approximate_the_exact_ones(monkeypatch, widths, has_in
     actual = run_forward(quantize_layers(layers, unit_map, source[:, :300]), source)[0]
     expected = run_layers(TARGETS["exact"], layers, source, unit_map)[0]
     assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected - expected.mean(axis=1)[:, None])
+
+
+def test_training_resolves_rows_that_differ_only_in_small_embeddings(monkeypatch, target):
+    monkeypatch.setattr(
+        "fallowmere.models.kernels.dense.detect_target",
+        lambda is_exact: TARGETS["exact"] if is_exact else target,
+    )
+    dimensions = Dimensions(
+        embedding_rows=50, embedding_width=4, knot_count=0, hidden_widths=(16, 16), segment_rows=1
+    )
+    rng, network = np.random.default_rng(0), Network(0, 1, dimensions)
+    encoder, embedding = (
+        rng.standard_normal(network.encoder_size, np.float32),
+        rng.random(200, np.float32) / 1000,
+    )
+    arguments = encoder, embedding, np.zeros((50, 0), np.float32), np.arange(50)[None]
+    actual, expected = (
+        np.diff(network.run_forward(*arguments, is_exact=flag).features) for flag in (False, True)
+    )
+    assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)

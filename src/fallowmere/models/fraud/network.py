@@ -182,7 +182,7 @@ class Network:
 
     def pack_layers(self, encoder: Vector, is_exact: bool = True) -> PackedLayers:
         """Return `encoder` in a form with which `run_forward` has less to do, and ignores its `is_exact`."""
-        return load_kernels(is_exact).pack_layers(self.unpack_layers(encoder), self._input_map)
+        return self._load_kernels(is_exact).pack_layers(self.unpack_layers(encoder), self._input_map)
 
     def quantize_layers(
         self, encoder: Vector, embedding: Vector, numeric: Matrix, embedding_indices: Indices
@@ -205,7 +205,7 @@ class Network:
 
         Unless `is_exact`, some processors round the operands to bfloat16, for a relative error of 0.5%.
         """
-        kernels, direct_count = load_kernels(is_exact), self.dimensions.direct_count
+        kernels, direct_count = self._load_kernels(is_exact), self.dimensions.direct_count
         layers = []
         if not isinstance(encoder, PackedLayers):
             layers = self.unpack_layers(kernels.round_weights(encoder) if has_backward_pass else encoder)
@@ -234,6 +234,10 @@ class Network:
     def sum_embedding_gradient(self, embedded_gradient: Matrix, indices: Indices, row_count: int) -> Matrix:
         """Return the gradient of a table of `row_count` rows as [width, row], given that of the lookups."""
         return sum_by_index(embedded_gradient, indices, self.dimensions.embedding_width, row_count)
+
+    def _load_kernels(self, is_exact: bool) -> DenseKernels:
+        # Without numeric inputs, the activations of two rows can differ by less than the spacing of bfloat16.
+        return load_kernels(is_exact or not self.embedded_inputs.start)
 
     @cached_property
     def _input_map(self) -> UnitMap:
