@@ -59,6 +59,19 @@ Before, a round had 9 full ones of 1.16 ms and their squaring, and 8 more with c
 
 **Slow banks** prepare rows for their next work share. A preparation counts as computing time only as far as it exceeds the idle time after it. A round with a lower share thins the prepared rows.
 
+## On the reference network
+
+The same replay on two idle AMD EPYC (Zen 4) machines, with four banks. Old and new alternated three times on each; the third time beside a second such process.
+
+| CPU ms | 915eace | New |
+| --- | --- | --- |
+| A round | 185, 156, 166; 195, 194, 169 | 147, 135, 148; 175, 188, 140 |
+| A round with covariances | 219, 184, 209; 218, 226, 208 | 162, 149, 165; 203, 214, 154 |
+| A preparation | 103, 86, 90; 103, 104, 92 | 70, 66, 73; 83, 87, 68 |
+
+In one run of the main job, which also had other changes and other machines, the median computation went from 0.262 to 0.234 s, and that of each round's last bank from 0.418 to 0.346 s.
+Of the computations, 2% had a reduced work share instead of 9%, and covariances added 0.019 s instead of 0.049. Version 1 had a mean AP of 0.3057 at all banks, against 0.3047.
+
 ## What did not help
 
 | Idea | Result |
@@ -68,11 +81,16 @@ Before, a round had 9 full ones of 1.16 ms and their squaring, and 8 more with c
 | bfloat16 on Intel without AMX | Its instruction has half the rate of float32: 80 against 164 GFLOP/s. |
 | One forward pass for the fit, the fraud labels and the trusted rows | 180 and 191 against 183 and 190 ms. It saves 2,400 rows, but the fit then reads a strided view of a larger array. |
 | The likelihood's offsets once for each batch, and their normalizer in the kernel | Under 1 ms. |
+| One pass fewer in the vocabulary's lookup | 1.8 against 2.0 ms for a member's candidates. |
 | Masks, seeds and envelopes before the view | Not built: all masking takes 3 to 5 ms, of which the streams are 1 to 2. |
 | Drawing the fraud labels before the view | Not built: 4 ms, and their rates would lag one round. |
 | Starting the private fit from the last round's | Not built: 3 of about 7 Newton steps, or 2 ms, and a bank could stay in a local minimum of the latent classes. |
 
 ## What stands in the way
 
-A round's passes are 9.1 GFLOP, and take 63 of its 150 ms at 145 GFLOP/s on a quiet core. Whitening takes 12 ms and the encoding 10. The rest is 29,000 calls, of which no function has 3 ms.
-Only less arithmetic would halve the round: fewer steps, rows or members. Each member trains on 1,000 legitimate trusted rows, 13% of its rows, even with one trusted fraud.
+The aim was half of the round and 60% of the total. The round has about 84% of its time, and the total 74% on Intel and about 82% on Zen 4.
+
+- A round's passes are about 9 GFLOP, and take 40% of its time on both processors. On Zen 4 they run at 100 to 115 GFLOP/s, where a core reaches 175 on registers. I had no such machine on which to tune them.
+- Whitening takes 8% and the encoding 6%. The rest is 29,000 calls, in which no function has over 3 ms. Two attempts to merge such calls gained nothing measurable.
+- A bank that is alone on its machine needs 0.21 s in the main job, and the replay about 0.16 s on an idle cluster. Its view and masks explain 10 ms of that. I attribute the rest to the other virtual machines of the host, which all compute at once.
+- Only less arithmetic would halve the round: fewer steps, rows or members. Each member trains on 1,000 legitimate trusted rows, 13% of its rows, even with one trusted fraud.
