@@ -35,6 +35,26 @@ The local runs have ten real-size banks on two Xeon cores, and six servers on tw
 
 The meter's bound is unchanged: each process pays for a connection with its own lifetime. A restarted child of a fork server gets no credit for the server's.
 
+## On 66 machines
+
+One run each, on different sets of machines. The second also has other changes to the rounds. Its launches were spread over 2 s, its leader was ready only after 8.0 instead of 4.7 s,
+and one of its machines took over twice the median CPU time for its exports. So it does not show what the earlier connection gains.
+
+| | 915eace | With the changes above |
+| --- | --- | --- |
+| From the first grants to round 3, s | 8.7 | 5.6 |
+| Median computation in rounds 1, 2 and 3, s | 1.05, 1.06, 1.02 | 0.37, 0.64, 0.31 |
+| 90th percentile of a computation from 15 to 30 s, over that after 60 s | 1.44 | 1.22 |
+| The same of two computations beside a first prefetch, over that without | 1.49 | 1.21 |
+| From the commit of version 1 to 50%, 90% and 99% of the exports, s | 5.8, 10.3, 16.4 | 5.7, 8.6, 12.7 |
+| The round after that commit, s | 1.5 | **8.9** |
+
+The long round is the price of the earlier exports. The next twelve took 15.4 instead of 16.9 s, so the further cycle loses about 6 s. Two more changes followed from that run:
+
+- **Downloads in turn.** Aggregators serve the model in the order of the requests. The three machines that ended last got their second model after 2.2 to 2.8 s, and the median one after 1.0 s.
+  A machine now downloads one model for each core at a time. I expect 1 to 2 s at the slowest machines; that is an estimate.
+- **A complete index pauses only in its first 40 s.** The slow machine's last one ended after 106 s. An export that lacks it builds it again, which would cost seconds once training is shorter.
+
 ## What did not help, or was not built
 
 | Idea | Result |

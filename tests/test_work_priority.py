@@ -72,6 +72,14 @@ def test_round_that_never_ends_leaves_other_work_a_share_of_the_time(clock):
     assert 90 <= step_count <= 115
 
 
+def test_no_pause_begins_after_the_timeout(clock):
+    pauser = RoundPauser(timeout_seconds=40)
+    clock.now = 40
+    with announce_work(Work.ROUND):
+        pauser.pause_for_rounds()
+    assert clock.now == 40
+
+
 @pytest.mark.parametrize("has_path", [False, True])
 def test_missing_lock_file_delays_nothing(tmp_path, has_path):
     priority_lock_path.set(tmp_path / "missing" / "priority.lock" if has_path else None)

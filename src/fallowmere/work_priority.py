@@ -8,6 +8,7 @@ only affect speed, so every wait is bounded, and a file that cannot be locked is
 """
 
 import fcntl
+import math
 import os
 import struct
 import time
@@ -38,6 +39,7 @@ class Work(IntEnum):
     FIRST_INDEX = 1
     COMPLETE_INDEX = 2
     FIRST_EXPORT = 3
+    MODEL_DOWNLOAD = 4
 
 
 @contextmanager
@@ -77,14 +79,18 @@ def acquire_slot(
 
 
 class RoundPauser:
-    """Pauses a long computation, which calls `pause_for_rounds` often, while a round is being computed."""
+    """Pauses a long computation, which calls `pause_for_rounds` often, while a round is being computed.
 
-    def __init__(self) -> None:
-        self._next_pause_time = 0.0
+    No pause begins later than `timeout_seconds` from now.
+    """
+
+    def __init__(self, timeout_seconds: float = math.inf) -> None:
+        self._next_pause_time, self._deadline = 0.0, time.monotonic() + timeout_seconds
 
     def pause_for_rounds(self) -> None:
         """Return once no `Work.ROUND` is announced, or after MAX_PAUSE_SECONDS."""
-        if time.monotonic() >= self._next_pause_time and not wait_for_work(Work.ROUND, MAX_PAUSE_SECONDS):
+        is_due = self._next_pause_time <= time.monotonic() < self._deadline
+        if is_due and not wait_for_work(Work.ROUND, MAX_PAUSE_SECONDS):
             self._next_pause_time = time.monotonic() + MIN_RUN_SECONDS
 
 

@@ -2,6 +2,7 @@
 
 import importlib
 import logging
+import math
 import os
 import subprocess
 import sys
@@ -46,6 +47,8 @@ _POLL_SECONDS = 0.2
 MAX_PAGE_CPU_SHARE = 0.02
 # The longest waits for the builds of other banks that share `priority_lock_path`.
 FIRST_INDEX_WAIT_SECONDS, BACKGROUND_WAIT_SECONDS = 15.0, 60.0
+# An export needs the complete index, so a build that has not ended after this time stops pausing for rounds.
+COMPLETE_INDEX_PAUSE_SECONDS = 40.0
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -287,10 +290,10 @@ class BankIndexer:
 
 
 @contextmanager
-def _yield_cores(work: Work, timeout_seconds: float) -> Iterator[None]:
+def _yield_cores(work: Work, timeout_seconds: float, pause_seconds: float = math.inf) -> Iterator[None]:
     """Wait until `work` runs on fewer than all cores, and pause the block's reads during each round."""
     with (
-        pause_with(RoundPauser().pause_for_rounds),
+        pause_with(RoundPauser(pause_seconds).pause_for_rounds),
         acquire_slot(work, count_cores(), timeout_seconds, check_interruption),
     ):
         check_interruption()
@@ -318,10 +321,11 @@ def _run_build(
     if int(has_pages):
         # An export needs the complete index, and would build a missing one while the bank cannot score.
         wait_for_work(Work.COMPLETE_INDEX, BACKGROUND_WAIT_SECONDS)
+    pause_seconds = math.inf if int(has_pages) else COMPLETE_INDEX_PAUSE_SECONDS
     try:
         with (
             nullcontext() if int(has_pages) else announce_work(Work.COMPLETE_INDEX),
-            _yield_cores(Work.COMPLETE_INDEX, BACKGROUND_WAIT_SECONDS),
+            _yield_cores(Work.COMPLETE_INDEX, BACKGROUND_WAIT_SECONDS, pause_seconds),
         ):
             with limit_client_imports():
                 importlib.import_module("fallowmere.data.indexing.cache_builder")
