@@ -9,6 +9,7 @@ import pytest
 from fallowmere.coordinator.absent_banks import MAX_ANCESTOR_COUNT, AbsenceCheck
 from fallowmere.coordinator.committer import Committer
 from fallowmere.protocol.records import Contribution
+from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.serial_numbers import EPOCH_SECONDS, encode_cutoff
 from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, AbsentBanks
 from fallowmere.training.state import RoundResult
@@ -39,6 +40,8 @@ class History:
 
     async def get_record(self, stream, number):
         names = self._cohorts[stream][number - 1] if number else ()
+        if names is None:
+            raise RefusalError(Reason.NOT_FOUND, "the record is damaged")
         contributions = tuple(Contribution(name, "", 0) for name in names)
         return create_record(
             None, 1, "", run_id=stream, round=number, contributions=contributions, time=RECORD_TIME
@@ -93,6 +96,11 @@ def test_random_dropouts_are_rarely_taken_for_an_absence(dropout_rate):
         for _ in range(50)
     ]
     assert results.count(None) >= 44
+
+
+def test_damaged_records_are_skipped():
+    history = History(cohorts=["abc", None, "abc"] * 3)
+    assert history.count_absent_banks(["bcd"] * 4 + [None] + ["bcd"] * 4) == AbsentBanks(1, 0)
 
 
 def test_cold_start_lacks_the_bank_of_its_baseline():

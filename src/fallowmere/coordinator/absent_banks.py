@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from fallowmere.bilevel.default.restart import has_enough_banks
 from fallowmere.protocol.records import CommitRecord, Contribution
+from fallowmere.protocol.refusals import RefusalError
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.state import ServiceState
 from fallowmere.serial_numbers import get_revocation_time
@@ -81,7 +82,7 @@ class AbsenceCheck:
             return None
         parent_runs = _list_parent_runs(state, entry)
         baseline_runs = _list_ancestor_runs(state, entry.name, entry.baseline_version)
-        run_banks = {run: await self._read_banks(*run) for run in {*parent_runs, *baseline_runs}}
+        run_banks = {run: await self._read_banks(*run, head) for run in {*parent_runs, *baseline_runs}}
         if not run_banks:
             return None
         revoked_serials = frozenset(await self.read_revoked_serials())
@@ -97,12 +98,18 @@ class AbsenceCheck:
         baseline_count = _count_missing_banks(baseline_banks, participation, exempt_names=parent_banks)
         return AbsentBanks(parent_count, baseline_count) if parent_count or baseline_count else None
 
-    async def _read_banks(self, stream: str, last_round: int) -> dict[str, _Activity]:
-        """Return the banks of the training rounds of an earlier run."""
-        last = await self.get_record(stream, last_round)
-        stride = 1 + last_round * max(len(last.contributions), last.quorum) // _MAX_READ_CONTRIBUTION_COUNT
-        records = [await self.get_record(stream, number) for number in range(1, last_round, stride)]
-        records = [record for record in records if EVALUATION_ROUNDS_METRIC not in record.metrics]
+    async def _find_record(self, stream: str, round_number: int) -> CommitRecord | None:
+        """Return None for a record that no replica can supply, or it would fail every later run."""
+        try:
+            return await self.get_record(stream, round_number)
+        except RefusalError:
+            return None
+
+    async def _read_banks(self, stream: str, last_round: int, head: CommitRecord) -> dict[str, _Activity]:
+        """Return the banks of the training rounds of an earlier run, whose size is like that of `head`."""
+        stride = 1 + last_round * max(len(head.contributions), head.quorum) // _MAX_READ_CONTRIBUTION_COUNT
+        found = [await self._find_record(stream, number) for number in range(1, last_round, stride)]
+        records = [record for record in found if record and EVALUATION_ROUNDS_METRIC not in record.metrics]
         records = records[int(_IGNORED_SHARE * len(records)) :]
         times = {entry.bank: record.time for record in records for entry in record.contributions}
         counts = Counter(entry.bank for record in records for entry in record.contributions)
@@ -119,9 +126,9 @@ class AbsenceCheck:
             had_turns = counts.total() >= max(MIN_MEAN_CONTRIBUTION_COUNT * len(counts), 1)
             if had_turns and round_number < first_counted_round:
                 break
-            record = await self.get_record(head.run_id, round_number)
-            counts.update(entry.bank for entry in record.contributions)
-            round_count += bool(record.contributions)
+            if (record := await self._find_record(head.run_id, round_number)) and record.contributions:
+                counts.update(entry.bank for entry in record.contributions)
+                round_count += 1
         participation = _Participation(counts, round_count)
         return participation if participation.usual_count >= _MIN_EXPECTED_COUNT else None
 
