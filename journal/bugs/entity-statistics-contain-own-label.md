@@ -24,9 +24,22 @@ frauds and which needs the higher threshold. No threshold suits both, so the exp
 **Rejected on paper.** Out-of-fold sums for the threshold have more variance than a new row's, which gets the mean over the folds. Removing the trusted rows from
 the history would remove most of its frauds beside an enriched trusted table.
 
+**A threshold from unfitted rows failed.** The model has fitted most rows that set the threshold, so I tried the held-out 8%. Alerts on new rows over the request, as the mean and range of 14 banks in four simulated runs without bursts:
+
+| Rows that set the threshold | Rate 0.2% | Rate 0.5% | Rate 2% |
+| --- | --- | --- | --- |
+| **All** (kept) | 0.95 (0.72 to 1.23) | 0.98 (0.86 to 1.12) | 0.99 (0.95 to 1.04) |
+| Only held-out ones | 1.16 (0.40 to 1.83) | 1.02 (0.55 to 1.31) | 0.99 (0.82 to 1.15) |
+| All legitimate ones, and the held-out fraud labels with more weight | 1.25 (0.74 to 1.90) | 1.14 (0.98 to 1.48) | 1.04 (0.98 to 1.10) |
+
+Fitted frauds score too high and fitted legitimate rows too low, and the two nearly cancel. What remains is mostly the sampling error of 60 to 120 alerts.
+
+**Copies whose features differ** cost little in the tester's second case. With an account's age seven days higher in the trusted table, two runs on processes had an average precision of 0.221 and 0.225 on new rows, against 0.232 and 0.227 with exact copies,
+and 137 and 174 alerts for 150. In the simulator, rounded amounts made the scores 1.2 to 1.3 times too high. Recognizing such copies needs the id in the cache's records, which I did not add.
+
 **Cost.** A bank's export with an entity grows by up to 9 bytes, plus one for each categorical column, for each of at most 564,000 training rows.
 
-**Open.** That shortfall also occurs without the overlap (106), probably because the trees have fitted the rows that set the threshold. The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
+**Open.** That shortfall also occurs without the overlap (106). The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
 still trains on the copy of a row that the other table holds out.
 
 **Tests.** `tests/stages/test_own_labels.py`, `test_row_without_its_copies_gets_the_columns_of_a_new_row`.

@@ -36,6 +36,6 @@ With 4% fraud at all banks, it rose from 0.325 to 0.328 on one seed. Runs on loa
 **Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. In a consortium with an N below 8,000, a hostile bank can claim to be the large one.
 With updates at the norm limit, it then leaves 16 small banks an average precision of 0.13 after 30 rounds, instead of 0.18.
 
-**Open.** Plain uploads do not carry the count, because an aggregator could average its factor out.
+**Open.** Plain uploads do not carry the count, because an aggregator could average its factor out. No estimator can do better: the aggregator sees all that the server sees, and the total of three banks, or of one large one, is nearly a single bank's count.
 
 **Tests.** `tests/stages/test_uneven_banks.py`, `test_masked_census_counts_at_least_half_of_the_sum`.
