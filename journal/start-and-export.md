@@ -27,7 +27,7 @@ The local runs have ten real-size banks on two Xeon cores, and six servers on tw
 | The same for complete indexes, and pages only after them | Six were complete by 22 s instead of two. The same pair. |
 | Computations wait for first exports, at most 15 s | All ten exports took 10.9 instead of 22.4 s. The same pair, in which several exports had to build their index. |
 | A preparation waits for the neighbours' computations, at most 1 s | Rounds of 0.51, 0.52 and 0.48 s instead of 0.51, 0.53 and 0.55 s, which is within the noise. The reason to keep it is the count above. |
-| The wait for the first connection counts from the start of the imports | Round 1 committed at 5.6, 4.9 and 4.9 s instead of 6.4, 6.1 and 6.1 s. |
+| The wait for the first connection counts from the start of the imports | Round 1 committed at 5.6, 4.9 and 4.9 s instead of 6.4, 6.1 and 6.1 s. In `simulate` with 40 banks and the real window, the median bank joined after 1.5 and 1.3 s instead of 5.0 and 4.7 s. |
 | An export verifies the cache once, loads no head that it has just fitted, and computes row keys only for rows that it scores | 0.54 to 0.50 CPU s with the small network. With the large one it is within the noise of 0.9 s. The tensors have the same bits. |
 | The client compares only the head of its export with the stored head | It read and hashed 21 MB after 4, 6 and 10 s, while its neighbours exported. Counted, not timed. |
 | The census reads no masks | 100 to 75 ms |
@@ -38,9 +38,9 @@ The meter's bound is unchanged: each process pays for a connection with its own 
 ## On 66 machines
 
 One run each, on different sets of machines. The second also has other changes to the rounds. Its launches were spread over 2 s, its leader was ready only after 8.0 instead of 4.7 s,
-and one of its machines took over twice the median CPU time for its exports. So it does not show what the earlier connection gains.
+and one of its machines took over twice the median CPU time for its exports. It predates the earlier connection.
 
-| | 915eace | With the changes above |
+| | 915eace | With the other changes above |
 | --- | --- | --- |
 | From the first grants to round 3, s | 8.7 | 5.6 |
 | Median computation in rounds 1, 2 and 3, s | 1.05, 1.06, 1.02 | 0.37, 0.64, 0.31 |
@@ -73,4 +73,4 @@ The long round is the price of the earlier exports. The next twelve took 15.4 in
   Eleven of them on two vCPUs take over 6 s. Less needs fewer rows, which changes the quality.
 - **A first index takes 0.6 CPU s.** Arrow's decoding of 24M values is 37%, and nothing else has 10%. It serves a large part of the first cycle, so it was not made smaller.
 - **The first connection** waits 3.9 s for the budget's sake, and the servers need about as long.
-- **One machine with 600 banks** spends about 1.2 CPU s a bank on its start, index, head and scores: a tenth of its 7,000 s, extrapolated from 40 banks. These changes hardly affect that job.
+- **One machine with 600 banks** spends about 1.6 CPU s a bank on its start, index, head and scores: a seventh of its 7,000 s, extrapolated from 40 banks. The earlier connection should save it about 3 s, and the other changes hardly affect it.
