@@ -24,7 +24,15 @@ The emulator accepts bytes at once and has no congestion window, so it shows nei
 | A request to a holder that the leader no longer needs may end by itself, and mask sums have their own connections. | Cancelling closed a connection in every round, and the slow releases were two round trips longer, as a handshake is. That cause is inferred. |
 | `eigh` and `inv` run on up to four threads, and their results are cached for whole vectors, not for each factor. | Merge of a refresh: 117 to 88 ms. Other merges: 36 to 33 ms. |
 | A holder decodes a seal once, and the leader removes its own masks before the follower's key arrives. | Release: 41.2 to 38.9 ms |
-| A large seal leaves for the nearest follower first. | By count 3 ms, and 5 after a refresh |
+
+On the reference network, one run with these changes cannot be compared with the one above: the hypervisor took 9% to 13% of the leader's CPU time and 15% to 41% of the followers', against 2% to 12%.
+Its first 100 rounds were slower in every step. Medians in ms:
+
+| | seal | release | merge | commit | sum of the means |
+| --- | --- | --- | --- | --- | --- |
+| 915eace, rounds 15 to 100 | 56 | 54 | 65 | 121 | 337 |
+| These changes, rounds 61 to 100 | 85 | 55 | 92 | 126 | 399 |
+| The same run, rounds 200 to 300 | 64 | 47 | 72 | 93 | 304 |
 
 ### Recurrences
 
@@ -50,6 +58,8 @@ replaced never leaves. Each preparation has a new key. If the leader's ciphertex
 - **Threads for short NumPy calls** are slower than none: decoding a sum's 15 parts took 8.2 ms instead of 2.7, and the checksums 3.9 instead of 0.8. Each call hands the GIL over twice.
   Whole pipelines for each matrix on threads took as long as LAPACK calls alone on them, with 20 ms more CPU time.
 - **A blockwise inverse of the triangular factors** takes 5 ms instead of 25 without threads. Its zeros can have other signs, so the audit could not recompute earlier runs.
+- **Sending a seal to the nearest follower first** (3a87892) saves 3 ms by count, but the majority then waits for one follower instead of the faster of two. In that run, seals took 8 to 30 ms
+  longer than before. The stolen time may explain all of it, and no measurement showed a gain, so I took it back.
 - **Drawing the rotations' signs during the collection** gained nothing measurable.
 
 ## A killed leader
@@ -63,6 +73,10 @@ Six banks with the large network on the emulated links, where a round takes 0.55
 | The claim, which waits for etcd's election | 0.8 to 1.15 in 12 trials; 1.5, 1.7, 1.7 and 2.6 in the others |
 | Load the state and the ledger | 0.03 to 0.1 |
 | Links, and a merge without prepared decompositions | 0.1 to 0.25 |
+
+On the reference network, with 600 banks and a successor of whose CPU time the hypervisor took 41%, one kill gave a round of **3.8 s**: 0.5 s before the kill, 0.3 to notice it, 0.8 for the claim,
+0.65 to load the state and the ledger, 0.65 to link and check all uploads again, 0.3 to pull the sums over new connections, and 0.6 from there to the commit.
+Loading the state during the claim would save about 0.2 s. I did not build it: a run that is paused or has crashed a coordinator must not be loaded, and only a leader reads that.
 
 The long claims look like repeated elections, each of which waits 0.5 to 1 s; I did not confirm that in etcd's log. Its API cannot start an election without a leader, and
 [a shorter timeout stalled five replicas](round-tail.md#what-failed-and-what-stands-in-the-way). Different timeouts do not prevent a split vote, because a member ignores

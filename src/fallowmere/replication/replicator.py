@@ -21,15 +21,12 @@ from fallowmere.replication.writes import StagedWrite, encode_write, split_chunk
 HEDGE_TIME_FACTOR = 1.5
 # After a stall, the previous time says little; the wait is never longer than a transfer at this rate.
 MIN_HEDGE_BYTES_PER_SECOND = 50e6
-# From this size on, a write without blobs, such as a seal, also goes to that majority first.
-MIN_LARGE_WRITE_BYTES = 128 << 10
 
 
 class PendingWrite:
     """A write on its way to the replicas.
 
     Attributes:
-        is_large: Its copies for several followers would delay each other.
         sent_names: The followers for which all its bytes have left this machine.
         failed_names: The followers to which its transfer has failed.
         staged_names: The replicas that have fsynced it as a staged write, fastest first.
@@ -38,7 +35,6 @@ class PendingWrite:
     def __init__(self, write: StagedWrite) -> None:
         self.write = write
         self.encoded = encode_write(write)
-        self.is_large = bool(write.blobs) or len(self.encoded) >= MIN_LARGE_WRITE_BYTES
         self.sent_names: set[str] = set()
         self.failed_names: set[str] = set()
         self.staged_names: list[str] = []
@@ -164,7 +160,7 @@ class Replicator:
             while (pending := self._latest) is None or pending is sent or not self._peers.is_serving(name):
                 await self._signal.next_change.wait()
             sent = pending
-            if pending.is_large and self._is_redundant(name):
+            if pending.write.blobs and self._is_redundant(name):
                 await self._wait_for_fastest(pending)
             try:
                 async with self._peers.open_transfer(name) as peer:
