@@ -31,6 +31,8 @@ with 6,171 assignments. The machines' clocks differ by tens of milliseconds, and
 | The first cohorts keep their groups, with staggered tenures | Round 3 had 66 banks without a view, round 7 had 72 new ones, and 140 banks prefetched on saturated machines | In a script of connecting banks, 51 to 25 banks without a view in round 3, and 167 to 62 upcoming ones |
 | Only as many banks prefetch as the present cohort needs | The list of upcoming banks kept the length that the first rounds' partial groups had given it | With 10,000 connecting banks in that script, 22,200 prefetches in 13 rounds became 9,800 with the previous change, and 4,300 with this one |
 | Until nine rounds are measured, a straggler's wait follows the latest time to the quorum | The median was still that of rounds 1 to 3, so rounds 5 and 6 waited 0.6 and 1.0 s for a few banks | 1.4 s of that job, by those two rounds' times |
+| An upload that misses the batch of a closing round is opened only on request | Five to ten in each round, for 2 to 3 ms each at every holder, ahead of other aggregators' last sealed ones | That count; not timed |
+| The followers get an envelope with its offer, not after its payload | The offer precedes the payload's end by 25 to 70 ms, and the followers' openings were the longest path to the seal | Last upload to seal, p50: 48, 44 and 39 ms to 40, 36 and 35; ten banks with the large network on emulated links, alternately |
 | An extended round counts a host's other banks before it adds slow ones | The last bank of such a round mostly shared two cores with two or three others | In virtual time with uneven machines, 0.947 to 0.905 s for such a round, and p99/p50 from 1.66 to 1.48; four seeds. The five slowest hosts keep 0.53 of a fair share. |
 
 The virtual times are those of `benchmarks.round_simulation`, cases `groups` and `groups_uneven`. It has no CPU time at the servers and no TCP, so it understates what a burst of views costs.

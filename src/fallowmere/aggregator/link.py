@@ -124,6 +124,7 @@ async def follow_leaders(
         group.create_task(state.run())
         group.create_task(reporter.report_revocations(session))
         forwarder = EnvelopeForwarder(state, node.run, session, group)
+        group.create_task(forwarder.forward_offers())
         for coordinator in node.run.coordinators:
             on_directive = partial(receive_directive, coordinator.name)
             group.create_task(

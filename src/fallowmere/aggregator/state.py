@@ -72,6 +72,7 @@ class AggregatorState:
     Attributes:
         changes: Notified when the leader should get a new report.
         directive_listeners: Called after each directive that is followed, and when the spool fails.
+        offer_listeners: Called with each offer that is admitted, before its payload is read.
         directive_time: When a leader that can use this aggregator was last heard from.
         batch_sums: By run, the sum of its collector's batch.
         catalog_blobs: The digests of the blobs that a bank may ask for.
@@ -82,6 +83,7 @@ class AggregatorState:
         self.upstream = upstream
         self.changes = Signal()
         self.directive_listeners: list[Callable[[], None]] = []
+        self.offer_listeners: list[Callable[[Offer], None]] = []
         self.directive_time = get_loop_time()
         self.batch_sums: dict[str, BatchSum] = {}
         self.catalog = Catalog()

@@ -55,6 +55,8 @@ class UploadReceiver:
             return Receipt(is_duplicate=True)
         reserved_bytes = 0
         try:
+            for listener in self._state.offer_listeners:
+                listener(offer)
             await self._buffer_releases.wait_until(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
             reserved_bytes = offer.size
             self._buffered_bytes += reserved_bytes
