@@ -88,7 +88,7 @@ Of the computations, 2% had a reduced work share instead of 9%, and covariances 
 
 ## What stands in the way
 
-The aim was half of the round and 60% of the total. The round has about 84% of its time, and the total 74% on Intel and about 82% on Zen 4.
+The aim was half of the round and 60% of the total. The round has 84% to 86% of its time, and the total 74% on Intel and about 83% on Zen 4.
 
 - A round's passes are about 9 GFLOP, and take 40% of its time on both processors. On Zen 4 they run at 100 to 115 GFLOP/s, where a core reaches 175 on registers. I had no such machine on which to tune them.
 - Whitening takes 8% and the encoding 6%. The rest is 29,000 calls, in which no function has over 3 ms. Two attempts to merge such calls gained nothing measurable.
