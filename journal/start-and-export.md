@@ -55,6 +55,13 @@ The long round is the price of the earlier exports. The next twelve took 15.4 in
   A machine now downloads one model for each core at a time. I expect 1 to 2 s at the slowest machines; that is an estimate.
 - **A complete index pauses only in its first 40 s.** The slow machine's last one ended after 106 s. An export that lacks it builds it again, which would cost seconds once training is shorter.
 
+A third run, at 7d2a675 on the second run's machines, had all of these changes. Its first grants came after 5.2 instead of 6.8 s, and **round 3 after 10.0 instead of 15.3 s**.
+Nine of ten machines had their second model after 1.0 instead of 2.2 s. Half of the exports were installed 4.9 s after the commit, and **90% after 7.7 s**. The round that waited took 6.6 s.
+
+**99% were not reached** in the 26 s until that run was stopped. The slow machine of the second run was now saturated throughout, and had 6 of its 11 complete indexes when version 1 came after 99 s.
+Its exports then had to build the others. All other machines had their indexes, and had exported after 14.2 s. A background build then waited only 60 s for its turn, after which that machine's last builds ran at once and none ended.
+It now waits for 300 s. That was not timed, and does not make the machine faster.
+
 ## What did not help, or was not built
 
 | Idea | Result |
@@ -72,5 +79,6 @@ The long round is the price of the earlier exports. The next twelve took 15.4 in
 - **An export takes 0.9 CPU s, and its profile is flat.** A third is the forward pass over 60,000 rows for the head, 18,000 for the calibration and 30,000 for the input limits, and 15% the Newton steps.
   Eleven of them on two vCPUs take over 6 s. Less needs fewer rows, which changes the quality.
 - **A first index takes 0.6 CPU s.** Arrow's decoding of 24M values is 37%, and nothing else has 10%. It serves a large part of the first cycle, so it was not made smaller.
+- **The complete index** takes 1 to 3.7 CPU s a bank, and an export needs it. On a machine at a third of the usual speed, the rounds leave too little time for eleven. One such machine has over 1% of the banks.
 - **The first connection** waits 3.9 s for the budget's sake, and the servers need about as long.
 - **One machine with 600 banks** spends about 1.6 CPU s a bank on its start, index, head and scores: a seventh of its 7,000 s, extrapolated from 40 banks. The earlier connection should save it about 3 s, and the other changes hardly affect it.

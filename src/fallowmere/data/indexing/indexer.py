@@ -46,7 +46,7 @@ _POLL_SECONDS = 0.2
 # Pages take at most this share of one core.
 MAX_PAGE_CPU_SHARE = 0.02
 # The longest waits for the builds of other banks that share `priority_lock_path`.
-FIRST_INDEX_WAIT_SECONDS, BACKGROUND_WAIT_SECONDS = 15.0, 60.0
+FIRST_INDEX_WAIT_SECONDS, BACKGROUND_WAIT_SECONDS = 15.0, 300.0
 # An export needs the complete index, so a build that has not ended after this time stops pausing for rounds.
 COMPLETE_INDEX_PAUSE_SECONDS = 40.0
 
