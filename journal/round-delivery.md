@@ -26,8 +26,8 @@ with 6,171 assignments. The machines' clocks differ by tens of milliseconds, and
 | --- | --- | --- |
 | The view travels encrypted during the commit | See below | In virtual time, 0.872 to 0.814 s a round with a commit of 120 ms, and 0.768 to 0.729 s with one of 50 ms; one seed |
 | The commit's directive has no new parts | They average 175 kB, and each 100 kB in a directive delayed it by 3 ms | About 5 ms a round, by that count |
-| A receive window of 1 MB from the start | First uploads took 83, 177 and 325 ms on the three kinds of link, and later ones 42, 77 and 145. On loopback, Linux offered 65 to 91 kB until large segments had arrived. | See the second run |
-| Masked payloads of up to 1 MB are added in the event loop | In the thread, those of 686 kB took 24 ms (p90 110), against 3.5 ms (p90 5) for 383 kB in the loop | See the second run |
+| A receive window of 1 MB from the start | First uploads took 83, 177 and 325 ms on the three kinds of link, and later ones 42, 77 and 145. On loopback, Linux offered 65 to 91 kB until large segments had arrived. | On the machines, first uploads then took as long as later ones: 48 against 46, 79 against 79, and 160 against 160 ms |
+| Masked payloads of up to 1 MB are added in the event loop | In the thread, those of 686 kB took 24 ms (p90 110), against 3.5 ms (p90 5) for 383 kB in the loop | 5 ms (p90 7) on the machines |
 | The first cohorts keep their groups, with staggered tenures | Round 3 had 66 banks without a view, round 7 had 72 new ones, and 140 banks prefetched on saturated machines | In a script of connecting banks, 51 to 25 banks without a view in round 3, and 167 to 62 upcoming ones |
 | Only as many banks prefetch as the present cohort needs | The list of upcoming banks kept the length that the first rounds' partial groups had given it | With 10,000 connecting banks in that script, 22,200 prefetches in 13 rounds became 9,800 with the previous change, and 4,300 with this one |
 | Until nine rounds are measured, a straggler's wait follows the latest time to the quorum | The median was still that of rounds 1 to 3, so rounds 5 and 6 waited 0.6 and 1.0 s for a few banks | 1.4 s of that job, by those two rounds' times |
@@ -54,6 +54,28 @@ to a directive only if that directive's committed record names the view's digest
 afterwards the window began at 196 kB. So an unauthenticated peer can fill 2 MB of the kernel's memory instead of 128 kB, until its handshake fails.
 With packets of 1,500 bytes the sender's slow start binds first, so this gains only on paths with large packets, such as the reference network.
 
+## On the machines
+
+One run of each, on other virtual machines each time, and with other changes to the banks and the coordinators. The later run lacks only the early forwarding of envelopes. Rounds 15 to 100, in ms:
+
+| | 915eace | With these changes |
+| --- | --- | --- |
+| From the aggregator to the assignment, view of 300 kB, p50 and p90 | 74, 117 | 23, 57 |
+| The same with 590 kB | 129, 288 | 79, 233 |
+| Upload of 686 kB, p50 and p90 | 137, 290 | 94, 193 |
+| Computation, p50 | 270 | 223 |
+| From the commit to the seal, mean of the ordinary rounds | 759 | 580 |
+| The same in every eighth round | 1,154 | 853 |
+| The same in rounds 3 to 7 together | 7,960 | 4,070 |
+| Banks merged in an ordinary round | 59.5 | 59.4 |
+| p99 of a whole round over its p50 | 2.2 | 1.4 |
+| Merged share of the assignments at 15, 40 and 80 ms | 0.90, 0.87, 0.76 | 0.94, 0.93, **0.69** |
+
+The first two rows include up to 25 ms of clock offset. **The far banks pay a part of this:** with less scatter, their longer upload more often decides who misses the seal. They have 0.80 of a fair share, and had 0.89.
+
+With 1,000 real banks in every round, on 60 machines, a round took 3.0 to 4.1 s. An aggregator accepted an upload 2 ms after its arrival, 97% were in after 2.0 s, and the seal followed about 1 s later.
+With 1,000 banks, 20 local steps and 30% of the banks killed in mid-upload, rounds 15 to 48 took 1.4 s on average, against 0.9 s for the main job.
+
 ## What did not help
 
 | Idea | Result |
@@ -65,3 +87,14 @@ With packets of 1,500 bytes the sender's slow start binds first, so this gains o
 | Never awaiting a bank that was once on time | 3 to 8 ms a round, paid by far banks |
 | Compressing a view's arrays in threads | 10.1 to 9.3 ms with whiteners, and nothing without |
 | A compiled gather for the norm check's opening | Not built: NumPy's takes 0.6 ms of 0.9, and the servers would have to load a compiler |
+| Pushing round 1's sum, whose bound is 24 MB | 0.10 to 0.25 s sooner with 20 banks on emulated links. Not kept: the aggregators' own cutoffs then left a bank out of the census in two runs of three. |
+
+## What stands in the way
+
+- **A view with whiteners** takes a far bank about 150 ms longer than one without, in steps of a round trip, and those rounds take 80 ms more. The machines use BBR, and my guess is that its window follows the usual view.
+  Whiteners that took effect a round later could travel apart, but [that changes the method](round-tail.md). Choosing another congestion control would help only on a network with packets of 60 kB.
+- **Every eighth round** waits 0.3 s for slow banks, 3 s of the job. A shorter wait or a longer interval takes turns from them, and the slowest host has under half of a fair share already.
+- **From the median upload to the seal** takes 0.22 s. Computations scatter from 157 to 352 ms between p10 and p90, and a far bank's upload takes 113 ms more than a near one's.
+- **With dropout,** the scheduling alone costs a tenth: 0.66 against 0.60 s in virtual time with killed banks. On the machines, 20 local steps raise the median computation from 0.21 to 0.35 s, 100 banks and about 30 restarts
+  share 60 machines in each round, and the extended rounds take 1.7 to 3.2 s, because their slow banks are on the busiest machines.
+- **An aggregator's CPU time** is 5.5 ms for an upload of 200 kB on saturated cores here, against a goal of 1.5. The norm check with its hash and unpacking is 2.0 ms of that, and TLS and sockets 0.7. The rest is flat.
