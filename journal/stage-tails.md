@@ -24,6 +24,9 @@ CPU times below are from one Intel Xeon core, on seven whole tables of `typical`
 The last two are the third revision of the stages' rules. Under the second, all 107 commits after the training of `typical-100-20` equal those of 915eace.
 `tests/trees/test_splits.py` keeps the order of operations on which that depends.
 
+**In the main job,** with one run of each version on the reference network, the 15 tree rounds fell from 20.1 s to 7.3 s. Their median is 0.44 s, and the longest, the categories round, takes 0.89 s: twice the
+median instead of ten times. The evaluation before version 1 took 1.1 s instead of 1.8, and the second one 3.0 s instead of 3.9, of which the comparison has 2.1. The tree stage was not timed with killed banks, nor with 600 banks on one machine.
+
 **On real processes.** `simulate` with 40 banks of 100,000 rows and more, a cohort of 15 and a cold cache on three cores, three times alternately. The new side also had other changes of the same days.
 
 | | 915eace | New |
