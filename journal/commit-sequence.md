@@ -25,14 +25,15 @@ The emulator accepts bytes at once and has no congestion window, so it shows nei
 | `eigh` and `inv` run on up to four threads, and their results are cached for whole vectors, not for each factor. | Merge of a refresh: 117 to 88 ms. Other merges: 36 to 33 ms. |
 | A holder decodes a seal once, and the leader removes its own masks before the follower's key arrives. | Release: 41.2 to 38.9 ms |
 
-On the reference network, one run with these changes cannot be compared with the one above: the hypervisor took 9% to 13% of the leader's CPU time and 15% to 41% of the followers', against 2% to 12%.
-Its first 100 rounds were slower in every step. Medians in ms:
+On the reference network, from the seal to the commit, in ms. One run each, on different machines:
 
-| | seal | release | merge | commit | sum of the means |
-| --- | --- | --- | --- | --- | --- |
-| 915eace, rounds 15 to 100 | 56 | 54 | 65 | 121 | 337 |
-| These changes, rounds 61 to 100 | 85 | 55 | 92 | 126 | 399 |
-| The same run, rounds 200 to 300 | 64 | 47 | 72 | 93 | 304 |
+| medians | seal | release | merge | commit | mean of the whole | CPU time that the hypervisor took from the leader and the followers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 915eace, rounds 15 to 100 | 56 | 54 | 65 | 121 | 337 | 5%, 2%, 3% |
+| These changes, rounds 15 to 100 | 54 | 39 | 60 | 80 | **253** | 1%, 32%, 5% |
+| The same on other machines, rounds 61 to 100 | 85 | 55 | 92 | 126 | 399 | 13%, 41%, 34% |
+
+From the last upload to the commit took 0.30 s at the median instead of 0.37. The goal of 0.2 s is missed. The slow releases are gone: their mean equals their median.
 
 ### Recurrences
 
@@ -58,8 +59,8 @@ replaced never leaves. Each preparation has a new key. If the leader's ciphertex
 - **Threads for short NumPy calls** are slower than none: decoding a sum's 15 parts took 8.2 ms instead of 2.7, and the checksums 3.9 instead of 0.8. Each call hands the GIL over twice.
   Whole pipelines for each matrix on threads took as long as LAPACK calls alone on them, with 20 ms more CPU time.
 - **A blockwise inverse of the triangular factors** takes 5 ms instead of 25 without threads. Its zeros can have other signs, so the audit could not recompute earlier runs.
-- **Sending a seal to the nearest follower first** (3a87892) saves 3 ms by count, but the majority then waits for one follower instead of the faster of two. In that run, seals took 8 to 30 ms
-  longer than before. The stolen time may explain all of it, and no measurement showed a gain, so I took it back.
+- **Sending a seal to the nearest follower first** (3a87892) saves 3 ms by count, but the majority then waits for one follower instead of the faster of two. Seals took 2 ms less in one run, and 30 ms
+  more in the run with two slow followers. The stolen time may explain all of that, but the gain is within the noise, so I took it back.
 - **Drawing the rotations' signs during the collection** gained nothing measurable.
 
 ## A killed leader
@@ -90,8 +91,18 @@ candidates until its own timeout has passed. I changed nothing for this case.
 | --- | --- | --- | --- | --- | --- |
 | 0.4 | 0.25 | 0.2 | 0.6 | 0.35 | 1.4 |
 
-The last three grow with the number of reports, which are 20 ms apart, and these rounds took 7 s. By extrapolation the loop needs about 1.7 s in a round of 3 s, while the uploads arrive. From the seal to the commit
-took 0.30 s, of which up to 0.11 s subtract the masks of uploads that were opened and not sealed. I changed nothing for this case.
+I extrapolated 1.7 s for a round from that, expecting reports to merge under load. That was wrong. With 1,000 real banks on the reference network, a round took 3.0 to 4.1 s, the leader's process used 0.93 cores,
+and **the seal came 0.6 to 1.3 s after as many uploads as it names had arrived.** From there to the commit took 0.39 s. A worker needs 0.9 ms for an upload, so it is not the limit.
+
+The leader opened one envelope in each iteration of its event loop. Each report, and after the cutoff each verdict, also ran `Leader.advance`, whose time grows with the cohort. From 250 banks on,
+it now runs once in 20 µs for each bank of a collecting cohort, and an iteration hands eight envelopes to the worker. Both together, in one pair of local runs:
+
+| | `Leader.advance`, ms an upload | the whole event loop | seconds until the seal, as above |
+| --- | --- | --- | --- |
+| Before | 0.44 | 3.04 | 0.42 to 0.81, median 0.6 |
+| After | 0.20 | 2.56 | 0.15 to 0.51, median 0.3 |
+
+The loop's times include 0.5 ms of the profiler. The change is not measured on separate machines. Signatures, HPKE and verdicts remain on the leader's one event loop, at 0.7 s for 1,000 uploads.
 
 ## What stands in the way
 

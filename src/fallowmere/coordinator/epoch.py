@@ -46,6 +46,9 @@ ISOLATION_SECONDS = 2.0
 # Before its first report, the aggregators may still be starting.
 INITIAL_ISOLATION_SECONDS = 15.0
 MAX_SAMPLED_BANK_COUNT = 100
+# While a round collects, `Leader.advance` takes about 2 microseconds for each bank of its cohort. After every
+# report and verdict of a large cohort, that would starve the uploads' checks (journal/commit-sequence.md).
+MIN_PACED_BANK_COUNT, ADVANCE_INTERVAL_SECONDS_PER_BANK = 250, 20e-6
 
 
 @dataclass
@@ -260,7 +263,14 @@ class EpochRunner:
                 self._begin_action(action, group)
                 if not isinstance(action, Commit | VerifyUpload):
                     self.changes.notify()
-            await wait_for_event(self._wakeup, self.leader.wakeup_time - now)
+            if interval_seconds := self._get_advance_interval():
+                await asyncio.sleep(interval_seconds)
+            await wait_for_event(self._wakeup, self.leader.wakeup_time - now - interval_seconds)
+
+    def _get_advance_interval(self) -> float:
+        collecting = (item for item in self.leader.machines.values() if item.phase is Phase.COLLECTING)
+        bank_count = sum(machine.policy.cohort_size for machine in collecting)
+        return bank_count * ADVANCE_INTERVAL_SECONDS_PER_BANK if bank_count >= MIN_PACED_BANK_COUNT else 0.0
 
     def _begin_action(self, action: Action, group: asyncio.TaskGroup) -> None:
         match action:

@@ -45,6 +45,8 @@ MAX_HELD_ROUND_COUNT = 8
 MAX_INLINE_PAYLOAD_BYTES = 1_000_000
 # From this quorum on, a round's openings take long enough to be worth a worker process.
 MIN_WORKER_QUORUM = 10
+# Each takes 0.5 ms. With one in each iteration, a busy event loop falls behind a large cohort.
+MAX_CONSECUTIVE_SUBMISSION_COUNT = 8
 
 _Value = TypeVar("_Value")
 
@@ -321,7 +323,7 @@ async def _open_in_worker(held: _HeldRound, request: OpeningRequest) -> OpeningA
     answer, results = OpeningAnswer([], []), []
     async with held.lock:
         for index, encoded in enumerate(request.envelopes):
-            if index:
+            if index and index % MAX_CONSECUTIVE_SUBMISSION_COUNT == 0:
                 await asyncio.sleep(0)
             if held.worker is None:
                 return None
