@@ -110,4 +110,5 @@ The loop's times include 0.5 ms of the profiler. The change is not measured on s
   that member learns of the commit 15 ms after the leader, as the request does.
 - **An ordinary merge is flat:** 5 ms to decode, 10 for the algorithm, 8 for the view and 10 for the rest, in thousands of short calls on one core. A refresh adds 55 ms, which only
   [another rule for the curvature](round-tail.md#what-failed-and-what-stands-in-the-way) can move into the collection.
-- **A commit still carries 2 MB,** and shares the leader's link with three copies of the view.
+- **A commit still carries 2 MB,** and shares the leader's link with three copies of the view. Rounding the step and the direction to 16 bits would save 0.6 MB, or 5 ms by count.
+  It changes results, and I did not compare their quality.
