@@ -30,7 +30,6 @@ The local runs have ten real-size banks on two Xeon cores, and six servers on tw
 | The wait for the first connection counts from the start of the imports | Round 1 committed at 5.6, 4.9 and 4.9 s instead of 6.4, 6.1 and 6.1 s. In `simulate` with 40 banks and the real window, the median bank joined after 1.5 and 1.3 s instead of 5.0 and 4.7 s. |
 | An export verifies the cache once, loads no head that it has just fitted, and computes row keys only for rows that it scores | 0.54 to 0.50 CPU s with the small network. With the large one it is within the noise of 0.9 s. The tensors have the same bits. |
 | The client compares only the head of its export with the stored head | It read and hashed 21 MB after 4, 6 and 10 s, while its neighbours exported. Counted, not timed. |
-| The census reads no masks | 100 to 75 ms |
 | The fork server imports the cache builder, and plain ids skip a regular expression | 2.5% of a first index, in three of three pairs. The caches have the same bytes. |
 
 The meter's bound is unchanged: each process pays for a connection with its own lifetime. A restarted child of a fork server gets no credit for the server's.
@@ -67,6 +66,7 @@ It now waits for 300 s. That was not timed, and does not make the machine faster
 | Idea | Result |
 | --- | --- |
 | A heap in huge pages for the export and the first index | A tenth to a quarter fewer page faults, and the same CPU time |
+| A census that reads no masks | 100 to 75 ms, but undone: the tests of earlier releases' runs take their census from the masks. |
 | Counting a chunk's distinct values before sorting them | No gain: hashing the values is the cost. |
 | An export process that draws and encodes its rows during training | Not built. Those are about 15% of the export. The sample depends on the final source weights, and the cache must be verified again before the fit. |
 | The leader pauses after a first version | Not built. It does not know how long the exports take, and clients that follow no run would wait in vain. |

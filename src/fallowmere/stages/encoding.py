@@ -26,7 +26,7 @@ from fallowmere.data.encoding.scaling import (
 )
 from fallowmere.data.encoding.scaling_fit import fit_scaling, upgrade_scaling
 from fallowmere.data.encoding.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
-from fallowmere.data.rows import Spelling
+from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.schema import Schema
 from fallowmere.hashing import compute_digest
 from fallowmere.masking.masked_sum import UploadSum
@@ -185,18 +185,18 @@ class EncodingBank:
     def compute_upload(self, bank: Bank, task: BankTask) -> tuple[Segments, Arrays]:
         """Return the bank's census and, unless a warm start makes them needless, its histograms."""
         index, scaling, key = bank.get_index(), task.scaling, bank.category_key
+        records = index.train.read_records(CENSUS_ROW_COUNT)
         upload: Segments = {_PRESENCE.name: np.ones(1, np.float32), **create_empty_census()}
         if _has_earlier_spellings(self.stage, scaling):
             # A round 0 that an earlier release has stored has no such segment.
             capacity = sum(
                 item.row_capacity or 0 for item in task.layout.segments if item.name == ALIAS_SEGMENT
             )
-            records = index.train.read_records(CENSUS_ROW_COUNT)
             category_hashes, upload[ALIAS_SEGMENT] = create_aliases(
                 records, index.schema.segment_index, Scaling.from_arrays(scaling), key, capacity
             )
         else:
-            category_hashes = index.train.omit_masks().read_records(CENSUS_ROW_COUNT)["categorical"]
+            category_hashes = get_hashes(records, "categorical", Spelling.CURRENT)
         if key is None and self.stage.is_key_optional:
             warn_once(
                 "this bank has no category key, so the run learns no category but the segment. For "
