@@ -40,6 +40,8 @@ class OperatorFaultInjector(FaultInjector):
     def _revoke_sealed_aggregator(self):
         """If the open round has a seal, revoke the aggregator that has accepted the latest upload."""
         history = self._world.history
+        if not history.commits:
+            return
         head = history.commits[-1].record
         if (head.run_id, head.round + 1) not in history.sealed_rounds or self._has_removed_aggregator:
             return

@@ -140,6 +140,8 @@ class ServiceFaultInjector(OperatorFaultInjector):
 
     async def _repeat_command(self, is_rollback):
         world, restore_count, name, promotions = self._world, self._restore_count, None, ()
+        # The series after an attempt whose answer was lost.
+        lost_series = None
         while self._restore_count == restore_count:
             await asyncio.sleep(0.1)
             if not (models := await self._send_request(lambda state: state)):
@@ -161,10 +163,17 @@ class ServiceFaultInjector(OperatorFaultInjector):
                 self._schedule_call(self._rng.uniform(0, 0.02), self.crash_leader)
             try:
                 models = await self._send_change(request)
-            except InputError:
+            except InputError as error:
+                if (
+                    series == lost_series
+                    and self._restore_count == restore_count
+                    and "has become current since" not in str(error)
+                ):
+                    world.violations["versions"] = f"the repeat of a successful command was refused: {error}"
                 return
             if models is None or self.draw_event(0.4) or self._restore_count != restore_count:
                 world.history.coverage["lost_answer"] += 1
+                lost_series = models and models[name]
                 continue
             world.history.coverage["rollback" if is_rollback else "promotion"] += 1
             if (result := models[name].promotions)[: len(promotions) - 1] != promotions[:-1]:

@@ -37,7 +37,7 @@ def draw_service_scenario(rng, fault_kinds=()):
         RunPlan(
             structs.replace(policy, round_count=rng.randint(2, 3)),
             MASKED_LAYOUT,
-            submit_seconds=rng.uniform(0, 12.0),
+            submit_seconds=rng.uniform(0, 16.0),
         )
         for _ in range(4)
     ]
@@ -116,8 +116,10 @@ class ServiceWorld(World):
             has_ended = all(run in entries and entries[run].status.has_ended for run in self.scenario.runs)
             # A leader reads the count when its epoch begins.
             is_current = service._factory.stored_run.policy is self.policy
+            if is_current:
+                self._check_extension(entries[FIRST_RUN], service._expiry.expiries.final_rounds)
             if has_ended and is_current and self.faults.is_idle and get_loop_time() > self.faults.resumed_at:
-                self._check_end(entries[FIRST_RUN], service._expiry.expiries.final_rounds)
+                self._check_states(service._expiry.expiries.final_rounds)
                 self.unfinished_runs[_OPERATOR].clear()
 
     def _rejoin_run(self, run):
@@ -136,12 +138,12 @@ class ServiceWorld(World):
             if last_round is not None and last_round < max(record.round, planned_count):
                 self.violations["retention"] = f"run {record.spec_id} expired at its round {last_round}"
 
-    def _check_end(self, first_entry, final_rounds):
-        is_short = (
-            first_entry.status is RunStatus.FINISHED and first_entry.last_round < self.policy.round_count
-        )
-        if is_short and not (first_entry.stream in final_rounds and first_entry.failure):
-            self.violations["extension"] = f"the first run stays finished at round {first_entry.last_round}"
+    def _check_extension(self, entry, final_rounds):
+        is_short = entry.status is RunStatus.FINISHED and entry.last_round < self.policy.round_count
+        if is_short and not (entry.stream in final_rounds and entry.failure):
+            self.violations["extension"] = f"the first run stays finished at round {entry.last_round}"
+
+    def _check_states(self, final_rounds):
         directories = [machine.state_directory for machine in self.replicas.machines.values()]
         for _, record in self.history.commits:
             is_kept = record.round >= final_rounds.get(record.run_id, 0)
