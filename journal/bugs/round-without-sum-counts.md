@@ -29,8 +29,11 @@ backup can hold a seal that was never acknowledged, and that another replaced. C
 | Complete a seal that the disks show to be irreplaceable | Chosen. |
 
 A seal in a mirror was ordered by etcd. If a majority has also stored it, every later leader of that history saw it, whatever a restore has lost since. The seed of a new history checks
-the second from the reports (`is_mirror_on_majority`), and each mirror names the replica that wrote it, so that copies of one backup count once. The first leader then gives that secret
+the second from the reports (`list_majority_digests`), and each mirror names the replica that wrote it, so that copies of one backup count once. The first leader then gives that secret
 the new history's id, in one write, and goes on as after any failover. An ordinary round is unchanged.
+
+My first version required the majority to have the seed's whole mirror. With several runs on loaded cores the followers often lack the latest write, and 1 of 4 stored seals
+in 11 reboots was still skipped. The reports now have a digest of each entry.
 
 **What remains.** An empty record is still committed in these cases. It changes no model, and counts only towards the limit of 1,000 rounds.
 

@@ -245,7 +245,7 @@ def test_follower_with_a_slow_disk_delays_no_round_and_has_no_backlog_afterwards
     check_scenario(inject_faults, 2, 3, StreamWorkload)
 
 
-async def stop_with_seal(replicas, workload, is_mirrored):
+async def stop_with_seal(replicas, workload, is_mirrored, before_stop=None):
     """Cut the power of all replicas before any commit of a seal. Unless `is_mirrored`, it is only staged."""
     await workload.wait_for_recovery(round_count=4)
     workload.is_paused = True
@@ -255,6 +255,8 @@ async def stop_with_seal(replicas, workload, is_mirrored):
     with mock.patch.object(workload, "_commit_masked", lambda *_, **__: asyncio.Event().wait()):
         workload.is_paused = False
         await asyncio.sleep(1.0)
+        if before_stop:
+            await before_stop()
         await asyncio.gather(*(replicas.kill_replica(name, loses_power=True) for name in replicas.machines))
 
 
@@ -277,5 +279,24 @@ def test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history(d
         await restart_replicas(replicas, backup if doubt == "copies_of_one_disk" else None)
         await workload.wait_for_recovery(round_count=4)
         assert workload.skip_reasons and not workload.outcome.coverage["completed_seal"]
+
+    check_scenario(inject_faults, 2, 3, StreamWorkload)
+
+
+def test_seal_is_completed_although_the_followers_lack_a_later_write():
+    async def inject_faults(replicas, workload, _):
+        async def write_without_followers():
+            leader, *followers = get_machines(replicas)
+            for machine in followers:
+                machine.disk_seconds = 1.0
+            leader.process.spawn(leader.replica._components.campaign.leadership.write({"later": b""}))
+            await asyncio.sleep(0.2)
+            for machine in followers:
+                machine.disk_seconds = leader.disk_seconds
+
+        await stop_with_seal(replicas, workload, is_mirrored=True, before_stop=write_without_followers)
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(round_count=4)
+        assert workload.outcome.coverage["completed_seal"] and not workload.skip_reasons
 
     check_scenario(inject_faults, 2, 3, StreamWorkload)

@@ -85,7 +85,7 @@ class ReplicaComponents:
             promised_generation=state.promised_generation,
             watermark=state.watermark,
             has_staged_write=state.has_staged_write,
-            owns_mirror=self.history.owns_mirror,
+            resident_digests=self.history.resident_digests,
             summary=state.summary,
             origin=self.history.origin,
             head_round=tail.index,

@@ -74,7 +74,7 @@ class Replica:
         async with self._open_environment() as environment:
             components = ReplicaComponents(environment, self._signal)
             await components.history.load_revocations()
-            await components.history.load_owner()
+            await components.history.load_resident_digests()
             await components.history.verify_tail()
             if self._force_recovery:
                 log_event("recovery_forced", watermark=components.get_report().watermark)

@@ -144,7 +144,8 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         promised_generation: It stores no write of an earlier generation.
         watermark: It has fsynced every write up to here.
         has_staged_write: It has also fsynced the write that the leader sent to follow `watermark`.
-        owns_mirror: It has stored those writes itself. A backup of another replica has not.
+        resident_digests: Until it catches up, a digest of each resident entry that it has mirrored or staged.
+            A backup of another replica has none.
         summary: What its mirror holds. A replica of 9d71605 does not report it.
         origin: The digest of its verified record of round 0, which identifies the run.
         head_round: The last round in its commit log, or -1.
@@ -173,7 +174,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     promised_generation: int = 0
     watermark: Watermark = Watermark()
     has_staged_write: bool = False
-    owns_mirror: bool = False
+    resident_digests: frozenset[str] = frozenset()
     summary: MirrorSummary | None = None
     origin: str | None = None
     head_round: int = -1

@@ -50,16 +50,15 @@ class StagedWrite(Struct, frozen=True):
 
 
 class Inheritance(Struct, frozen=True):
-    """A history began with entries that etcd had ordered, and a majority stored, in the history `history_id`.
-
-    Every later leader of that history therefore saw them, whatever a restore has lost.
+    """What a history has taken over from the history `history_id`, whatever a restore has lost.
 
     Attributes:
-        staged_keys: The exceptions, without `DATA_PREFIX`. Their write may never have been ordered.
+        settled_keys: The resident keys, without `DATA_PREFIX`, whose value etcd had ordered and a majority
+            had stored. Every later leader of that history saw those values.
     """
 
     history_id: str
-    staged_keys: frozenset[str]
+    settled_keys: frozenset[str] = frozenset()
 
 
 def encode_frame(content: bytes) -> bytes:

@@ -78,4 +78,4 @@ def find_inherited_secret(entries: Mapping[str, bytes], run_id: str) -> RoundSec
     inheritance = msgspec.json.decode(entries[INHERITANCE_KEY], type=Inheritance)
     secret = decode_secret(entries, run_id)
     is_inherited = secret is not None and secret.history_id == inheritance.history_id
-    return secret if is_inherited and seal_key not in inheritance.staged_keys else None
+    return secret if is_inherited and seal_key in inheritance.settled_keys else None

@@ -8,6 +8,7 @@ A restarted replica counts as trusted if its witness vouches for its disk and it
 A disk that is known to be damaged, or to hold another history than a majority, counts as a wiped one.
 """
 
+from collections import Counter
 from collections.abc import Sequence, Set
 from itertools import combinations, permutations
 
@@ -176,22 +177,17 @@ def is_continuous(reports: Sequence[ReplicaReport], names: Sequence[str]) -> boo
     return current_count >= get_majority(len(names)) and not any(report.is_forced for report in reports)
 
 
-def is_mirror_on_majority(seed: ReplicaReport, reports: Sequence[ReplicaReport], replica_count: int) -> bool:
-    """Return whether a majority has itself stored each write up to the watermark of `seed`, the newest disk.
-
-    A staged write is the one that etcd has ordered next, unless that is a claim or a barrier without data.
-    """
-    staged_position = replace(seed.watermark, revision=seed.watermark.revision - 1), True
-    holders = [
-        report
+def list_majority_digests(
+    seed: ReplicaReport, reports: Sequence[ReplicaReport], replica_count: int
+) -> set[str]:
+    """Return the `resident_digests` that a majority has stored in the generation of the mirror of `seed`."""
+    counts = Counter(
+        digest
         for report in reports
-        if report.owns_mirror
-        and report.position >= staged_position
-        and report.summary
-        and seed.summary
-        and report.summary.ancestry == seed.summary.ancestry
-    ]
-    return len(holders) >= get_majority(replica_count)
+        if report.summary and seed.summary and report.summary.ancestry == seed.summary.ancestry
+        for digest in report.resident_digests
+    )
+    return {digest for digest, count in counts.items() if count >= get_majority(replica_count)}
 
 
 def check_recovery_quorum(

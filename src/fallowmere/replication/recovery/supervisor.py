@@ -34,8 +34,8 @@ from fallowmere.replication.recovery.start_rules import (
     decide_start,
     is_continuous,
     is_file_quorum,
-    is_mirror_on_majority,
     is_overridden,
+    list_majority_digests,
 )
 from fallowmere.replication.recovery.timeouts import (
     STALL_SECONDS,
@@ -298,7 +298,7 @@ class Supervisor:
                 seed.generation,
                 is_overridden(reports, self._names),
                 is_continuous(reports, self._names),
-                is_mirror_on_majority(reports[0], reports, len(self._names)),
+                list_majority_digests(reports[0], reports, len(self._names)),
             )
             await self._serve_generation(seed.generation)
 

@@ -7,7 +7,7 @@ A verified record leaves the log only under the operator's override, and after t
 """
 
 import secrets
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
@@ -67,7 +67,7 @@ class History:
     Attributes:
         is_forced: The operator's override applies, until the replica serves.
         id: Changes with each generation that may lack acknowledged writes. Set when the replica catches up.
-        owns_mirror: This replica has written its mirror, which is therefore no copy of another replica's.
+        resident_digests: See `ReplicaReport`.
     """
 
     def __init__(self, environment: Environment, peers: Peers, signal: Signal) -> None:
@@ -75,7 +75,7 @@ class History:
         self.position = Position(Watermark(), 0, None)
         self.is_forced = False
         self.id = ""
-        self.owns_mirror = False
+        self.resident_digests: frozenset[str] = frozenset()
         self._name = environment.name
         self._unverified_digest: str | None = None
         self._is_archived = False
@@ -121,9 +121,12 @@ class History:
             digests += [head.digest, head.parent]
         self._unverified_digest = None if self.tail.digest in digests else self.tail.digest
 
-    async def load_owner(self) -> None:
-        """Set `owns_mirror` from the disk."""
-        self.owns_mirror = (await self.storage.read_entries(OWNER_KEY)).get(OWNER_KEY) == self._name.encode()
+    async def load_resident_digests(self) -> None:
+        """Set `resident_digests`, unless the mirror is a copy of another replica's."""
+        entries, staged = await self.storage.read_entries(""), self.storage.staged_write
+        if entries.get(OWNER_KEY) == self._name.encode():
+            staged_digests = _hash_resident(staged.changes if staged else {}).values()
+            self.resident_digests = frozenset([*_hash_resident(entries).values(), *staged_digests])
 
     async def load_revocations(self) -> None:
         """Refuse the certificates that this disk lists as revoked."""
@@ -203,16 +206,21 @@ class History:
             return await self.storage.read_records(first_index, error.index - first_index)
 
     async def export_mirror(
-        self, client: EtcdApi, generation: int, is_forced: bool, is_continuous: bool, is_on_majority: bool
+        self,
+        client: EtcdApi,
+        generation: int,
+        is_forced: bool,
+        is_continuous: bool,
+        majority_digests: Set[str],
     ) -> None:
         """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster.
 
         Args:
-            is_on_majority: A majority of the replicas has stored the writes in the mirror on their own disks.
+            majority_digests: The `ReplicaReport.resident_digests` that a majority has.
         """
         await self.storage.verify_entries()
         entries: dict[str, bytes | None] = {EPOCH_KEY: b"0", **await self.storage.read_entries("")}
-        inheritance = _encode_inheritance(entries, self.storage.staged_write) if is_on_majority else None
+        mirrored = dict(entries)
         if (staged := self.storage.staged_write) is not None:
             entries.update(staged.changes)
         for key in (GENERATION_KEY, OWNER_KEY):
@@ -222,7 +230,7 @@ class History:
         entries[ANCESTRY_KEY] = msgspec.json.encode(extend_ancestry(summary.ancestry, ancestor))
         if not is_continuous:
             entries[HISTORY_KEY] = ancestor.id.encode()
-            entries[DATA_PREFIX + INHERITANCE_KEY] = inheritance
+            entries[DATA_PREFIX + INHERITANCE_KEY] = _encode_inheritance(mirrored, entries, majority_digests)
         batches = _split_entries(entries)
 
         async def write_batches() -> None:
@@ -246,7 +254,7 @@ class History:
         """Replace the mirror by `entries`, the content of etcd at `position`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(entries))
         await self.storage.replace_entries(position.watermark, {**entries, OWNER_KEY: self._name.encode()})
-        self.owns_mirror = True
+        self.resident_digests = frozenset()
         self._unverified_digest, self._is_archived = None, False
         self.id = entries.get(HISTORY_KEY, b"").decode()
         self._resident_entries = _apply_resident({}, entries)
@@ -370,11 +378,19 @@ def _apply_resident(entries: Entries, changes: Changes) -> Entries:
     return {key: value for key, value in (entries | resident).items() if value is not None}
 
 
-def _encode_inheritance(mirrored: Changes, staged: StagedWrite | None) -> bytes:
-    keys = [key for key, value in (staged.changes if staged else {}).items() if value != mirrored.get(key)]
-    staged_keys = frozenset(key.removeprefix(DATA_PREFIX) for key in keys)
+def _hash_resident(entries: Changes) -> dict[str, str]:
+    """Return a digest of each resident entry, by its key without the data prefix."""
+    return {
+        key: compute_digest(key.encode(), b"\0", value) for key, value in _apply_resident({}, entries).items()
+    }
+
+
+def _encode_inheritance(mirrored: Changes, exported: Changes, majority_digests: Set[str]) -> bytes:
+    # etcd may never have ordered the staged write.
+    ordered = _hash_resident(mirrored).items() & _hash_resident(exported).items()
+    keys = frozenset(key for key, digest in ordered if digest in majority_digests)
     history_id = (mirrored.get(HISTORY_KEY) or b"").decode()
-    return msgspec.json.encode(Inheritance(history_id, staged_keys), order="deterministic")
+    return msgspec.json.encode(Inheritance(history_id, keys), order="deterministic")
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:
