@@ -49,9 +49,13 @@ Five drawn banks, training in rounds 3 to 45, all versions promoted:
 So a bank is absent if it misses a quarter of its turns, and over three standard deviations of the other banks' dropouts. Its turns are its highest share in the earlier runs, so a bank that is always slow blocks nothing.
 The cost is a day without a new network if a client is down for a fifth of a small consortium's training.
 
+**A regression.** A tester (a model) found that this took healthy banks for absent if the cohort is smaller than the consortium: 2 of 14, and up to 259 of 600 in short runs. I had tested random dropouts, but a bank
+stays for five rounds and can then wait almost two passes. The allowance now grows with the share of idle banks, to 12.5 turns. With the real selector, 17 sizes of consortium and cohort, 3 to 107 rounds and up to 30% dropouts,
+5 of 3,321 runs still report a healthy bank, and none without dropouts. The count in the uploads had the same flaw, and now needs ten contributions for each bank, not four.
+
 A revoked bank is not expected by name. The counts still protect it for seven runs, because a coordinator cannot see that `rekey` has readmitted it.
 
-**Open.** A `warm_start` file names no run, so only the counts protect it. The audit repeats the merge with the stored number, and does not count the names again.
+**Open.** With a cohort of under half of the banks, a run of ordinary length cannot tell an absent bank from a waiting one, so only the counts protect it. A `warm_start` file names no run, so only the counts protect it. The audit repeats the merge with the stored number, and does not count the names again.
 
 **Cost.** The network does not improve while a bank is down. A model cannot tell an absent bank from one that has left, so its count of banks falls by a tenth of the absent
 ones in each run. One bank is given up after seven runs.

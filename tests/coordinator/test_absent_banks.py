@@ -1,6 +1,7 @@
 """Which banks of its parent or baseline a run lacks, according to the commit records."""
 
 import asyncio
+import random
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,6 +11,7 @@ from fallowmere.coordinator.absent_banks import MAX_ANCESTOR_COUNT, AbsenceCheck
 from fallowmere.coordinator.committer import Committer
 from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.refusals import Reason, RefusalError
+from fallowmere.protocol.selection import Selector
 from fallowmere.serial_numbers import EPOCH_SECONDS, encode_cutoff
 from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, AbsentBanks
 from fallowmere.training.state import RoundResult
@@ -54,9 +56,9 @@ class History:
 @pytest.mark.parametrize(
     ("cohorts", "expected"),
     [
-        (["bcd"] * 9, AbsentBanks(1, 0)),
+        (["bcd"] * 24, AbsentBanks(1, 0)),
         (["abcd"] * 5 + ["bcd"] * 15, AbsentBanks(1, 0)),
-        (["abcd"] * 9, None),
+        (["abcd"] * 24, None),
         (["ab", "bc", "ca"] * 3, None),
         (["bcd"] * 5 + ["abcd"] * 15, None),
         (["b", "c"], None),
@@ -98,32 +100,52 @@ def test_random_dropouts_are_rarely_taken_for_an_absence(dropout_rate):
     assert results.count(None) >= 44
 
 
+def select_cohorts(names, cohort_size, round_count, seed, absent_name=None):
+    selector = Selector(random.Random(seed), names)
+    return [selector.select_cohort(cohort_size, lambda name: name != absent_name) for _ in range(round_count)]
+
+
+@pytest.mark.parametrize(("bank_count", "cohort_size"), [(6, 5), (14, 4), (30, 20), (70, 60), (600, 60)])
+def test_bank_that_waits_for_its_turn_is_not_absent(bank_count, cohort_size):
+    names = [f"bank-{index}" for index in range(bank_count)]
+    for round_count in (*range(2, 50, 3), 70, 100):
+        cohorts = select_cohorts(names, cohort_size, round_count, seed=round_count)
+        assert History(names).count_absent_banks(cohorts) is None, round_count
+
+
+@pytest.mark.parametrize(("bank_count", "cohort_size", "round_count"), [(6, 4, 40), (14, 4, 100)])
+def test_absent_bank_is_found_among_rotating_ones(bank_count, cohort_size, round_count):
+    names = [f"bank-{index}" for index in range(bank_count)]
+    cohorts = select_cohorts([*names, "new"], cohort_size, round_count, 0, absent_name=names[0])
+    assert History(names).count_absent_banks(cohorts) == AbsentBanks(1, 0)
+
+
 def test_damaged_records_are_skipped():
     history = History(cohorts=["abc", None, "abc"] * 3)
-    assert history.count_absent_banks(["bcd"] * 4 + [None] + ["bcd"] * 4) == AbsentBanks(1, 0)
+    assert history.count_absent_banks(["bcd"] * 12 + [None] + ["bcd"] * 12) == AbsentBanks(1, 0)
 
 
 def test_cold_start_lacks_the_bank_of_its_baseline():
-    assert History().count_absent_banks(["bcd"] * 9, parent=None) == AbsentBanks(0, 1)
+    assert History().count_absent_banks(["bcd"] * 24, parent=None) == AbsentBanks(0, 1)
 
 
 @pytest.mark.parametrize(("absent_count", "expected"), [(30, None), (130, AbsentBanks(130, 0))])
 def test_large_consortium_may_lose_a_fifth_of_its_banks_during_a_run(absent_count, expected):
     names = [f"bank-{index}" for index in range(600)]
-    assert History(names).count_absent_banks([names] * 5 + [names[absent_count:]] * 15) == expected
+    assert History(names).count_absent_banks([names] * 5 + [names[absent_count:]] * 25) == expected
 
 
 @pytest.mark.parametrize(("offset_seconds", "expected"), [(60, None), (-60, AbsentBanks(1, 0))])
 def test_bank_has_left_if_it_was_revoked_after_its_last_contribution(offset_seconds, expected):
     history = History()
     history.revoked_serials.append(encode_cutoff("a", RECORD_TIME + offset_seconds))
-    assert history.count_absent_banks(["bcd"] * 9) == expected
+    assert history.count_absent_banks(["bcd"] * 24) == expected
 
 
 @pytest.mark.parametrize("first_cohort", ["bcd", "abcd"], ids=["absent", "leaves early"])
 def test_bank_has_left_after_seven_runs(first_cohort):
     history = History()
-    cohorts = [first_cohort] + ["bcd"] * (ROUND_COUNT - 1)
+    cohorts = [first_cohort] + ["bcd"] * 23
     for _ in range(MAX_ANCESTOR_COUNT):
         assert history.count_absent_banks(cohorts) == AbsentBanks(1, 0)
         history.service.finish_run(history.run, describe_parent_gain(0))
@@ -132,8 +154,8 @@ def test_bank_has_left_after_seven_runs(first_cohort):
 
 def test_committer_merges_the_last_training_round_with_the_absent_banks():
     history = History()
-    check = history.start_run(["bcd"] * 9, parent="current")
-    head, last = (asyncio.run(history.get_record(history.run, number)) for number in (8, 9))
+    check = history.start_run(["bcd"] * 24, parent="current")
+    head, last = (asyncio.run(history.get_record(history.run, number)) for number in (23, 24))
 
     def merge_round(state, total, contributor_count, absent_banks=None):
         metrics = {EVALUATION_ROUNDS_METRIC: 4.0}

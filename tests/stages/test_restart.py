@@ -11,6 +11,8 @@ from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.stages import paired_losses
 from fallowmere.stages.baseline import MISSING_BANK_METRIC
 from fallowmere.stages.mixture import LACKS_BANKS_METRIC
+from fallowmere.stages.presence import count_present_banks
+from fallowmere.stages.revision import create_revision_arrays
 from fallowmere.stages.schedule import RESTART_METRIC
 from fallowmere.stages.states import AbsentBanks, EvaluationState
 from fallowmere.training.blobs import read_model_blob
@@ -107,6 +109,12 @@ def test_gains_beyond_the_limit_still_say_which_share_is_best(tmp_path, monkeypa
         assert finish_run(simulator)[-1] == "comparison"
     upload = paired_losses.report_losses(*report.call_args.args)
     assert upload["difference/1"][0] < 1.1 * upload["difference/0"][0] < 0
+
+
+@pytest.mark.parametrize(("contribution_count", "expected_count"), [(56, 14), (130, 13)])
+def test_late_banks_are_counted_only_after_two_tenures_of_each(contribution_count, expected_count):
+    arrays = create_revision_arrays() | {"presence/counts": np.array([13, contribution_count], np.float32)}
+    assert count_present_banks(arrays, 14) == expected_count
 
 
 def test_restart_on_too_few_frauds_replaces_no_parent_that_had_enough(parent, tmp_path):

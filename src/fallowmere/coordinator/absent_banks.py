@@ -13,24 +13,28 @@ from functools import cached_property
 from itertools import islice
 from typing import NamedTuple
 
-from fallowmere.bilevel.default.restart import has_enough_banks
+import numpy as np
+
+from fallowmere.bilevel.default.restart import PRESENCE_BANK_COUNTS, has_enough_banks
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.refusals import RefusalError
+from fallowmere.protocol.selection import TENURE_ROUND_COUNT
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.state import ServiceState
 from fallowmere.serial_numbers import get_revocation_time
-from fallowmere.stages.presence import MIN_MEAN_CONTRIBUTION_COUNT
 from fallowmere.stages.states import EVALUATION_ROUNDS_METRIC, AbsentBanks
 
 # A bank that took part in none of this many of a model's latest runs has left, as under BANK_COUNT_DECAY.
 MAX_ANCESTOR_COUNT = 7
 # Of a run with more contributions, only evenly spaced rounds are read.
 _MAX_READ_CONTRIBUTION_COUNT = 10_000
-# A bank loses little if it misses this first share of the training, and then this share of its turns.
-_IGNORED_SHARE, _MAX_MISSED_SHARE = 0.25, 0.25
-# It may also miss this many turns, and this many standard deviations of random dropouts.
-_MAX_MISSED_COUNT, _MAX_DEVIATION_COUNT = 3, 3
-_MIN_EXPECTED_COUNT = 2  # With fewer turns, a bank that is present may have had none.
+_IGNORED_SHARE = 0.25  # A bank loses little if it misses this first share of the training.
+# It may then miss this share of its turns in a small consortium, and this in one that skips stragglers.
+_SMALL_MISSED_SHARE, _LARGE_MISSED_SHARE = 0.25, 0.6
+_MAX_DEVIATION_COUNT = 3  # It may also miss this many standard deviations of random dropouts.
+# Or this many turns, from a cohort of all banks to one of few. Each pass of a rotation has a new order, so a
+# bank can be a tenure behind at both ends of the counted rounds.
+_MAX_MISSED_COUNTS = (3, 2.5 * TENURE_ROUND_COUNT)
 
 _RunHead = tuple[str, int]  # A run's stream and last round.
 
@@ -54,14 +58,21 @@ class _Participation:
         """The median of `counts`, or 0."""
         return statistics.median_high(self.counts.values() or [0])
 
-    def is_missing(self, name: str, share: float) -> bool:
-        """Return whether the bank `name` has contributed far less than `share` of `usual_count`."""
-        expected_count, count = share * self.usual_count, self.counts[name]
-        if not count:
-            return expected_count >= _MIN_EXPECTED_COUNT
-        deviation = math.sqrt(expected_count * max(1 - expected_count / self.round_count, 0))
-        margin = max(_MAX_MISSED_SHARE * expected_count, _MAX_MISSED_COUNT, _MAX_DEVIATION_COUNT * deviation)
-        return count < expected_count - margin
+    def list_missing_banks(self, shares: Mapping[str, float]) -> list[str]:
+        """Return the banks that have contributed far less than their `shares` of `usual_count`."""
+        bank_count = len(shares.keys() | self.counts.keys())
+        idle_share = 1 - self.counts.total() / max(self.round_count * bank_count, 1)
+        missed_count = float(np.interp(idle_share, (0, 0.5), _MAX_MISSED_COUNTS))
+        missed_share = _SMALL_MISSED_SHARE if len(shares) <= PRESENCE_BANK_COUNTS[0] else _LARGE_MISSED_SHARE
+
+        def is_missing(count: int, expected_count: float) -> bool:
+            deviation = math.sqrt(expected_count * max(1 - expected_count / self.round_count, 0))
+            margin = max(missed_share * expected_count, missed_count, _MAX_DEVIATION_COUNT * deviation)
+            return count < expected_count - margin
+
+        return [
+            name for name, share in shares.items() if is_missing(self.counts[name], share * self.usual_count)
+        ]
 
 
 @dataclass(frozen=True)
@@ -91,8 +102,7 @@ class AbsenceCheck:
             for runs in (parent_runs, baseline_runs)
         )
         first_round = max((last + 1 for stream, last in parent_runs if stream == head.run_id), default=1)
-        if (participation := await self._read_own_rounds(head, contributions, first_round)) is None:
-            return None
+        participation = await self._read_own_rounds(head, contributions, first_round)
         parent_count = _count_missing_banks(parent_banks, participation)
         # A run that lacks banks of its parent keeps that network, with what they have taught it.
         baseline_count = _count_missing_banks(baseline_banks, participation, exempt_names=parent_banks)
@@ -118,19 +128,15 @@ class AbsenceCheck:
 
     async def _read_own_rounds(
         self, head: CommitRecord, contributions: Collection[Contribution], first_round: int
-    ) -> _Participation | None:
-        """Return the contributions to this run's training, or None if it has had too few rounds."""
+    ) -> _Participation:
+        """Return the contributions to this run's training."""
         counts, round_count = Counter(entry.bank for entry in contributions), 1
-        first_counted_round = first_round + _IGNORED_SHARE * (head.round + 1 - first_round)
-        for round_number in range(head.round, first_round - 1, -1):
-            had_turns = counts.total() >= max(MIN_MEAN_CONTRIBUTION_COUNT * len(counts), 1)
-            if had_turns and round_number < first_counted_round:
-                break
+        first_counted_round = first_round + int(_IGNORED_SHARE * (head.round + 1 - first_round))
+        for round_number in range(first_counted_round, head.round + 1):
             if (record := await self._find_record(head.run_id, round_number)) and record.contributions:
                 counts.update(entry.bank for entry in record.contributions)
                 round_count += 1
-        participation = _Participation(counts, round_count)
-        return participation if participation.usual_count >= _MIN_EXPECTED_COUNT else None
+        return _Participation(counts, round_count)
 
 
 def _list_parent_runs(state: ServiceState, entry: RunEntry) -> list[_RunHead]:
@@ -171,7 +177,5 @@ def _count_missing_banks(
     shares: Mapping[str, float], participation: _Participation, exempt_names: Collection[str] = ()
 ) -> int:
     """Return how many banks have fallen far below their `shares`, or 0 if so many may be absent."""
-    count = sum(
-        name not in exempt_names and participation.is_missing(name, share) for name, share in shares.items()
-    )
+    count = len(set(participation.list_missing_banks(shares)).difference(exempt_names))
     return 0 if has_enough_banks(len(shares) - count, len(shares)) else count

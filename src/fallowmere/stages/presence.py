@@ -13,10 +13,13 @@ from fallowmere.bilevel.problem import Arrays
 from fallowmere.bilevel.segments import Dense
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.masking.masked_sum import UploadSum
+from fallowmere.protocol.selection import TENURE_ROUND_COUNT
 from fallowmere.stages.interface import BankTask
+from fallowmere.stages.revision import is_before_third_revision
 
 START_SHARE = 0.6  # The count begins after this share of the planned steps.
-MIN_MEAN_CONTRIBUTION_COUNT = 4  # With fewer for each bank, a present bank may have had no turn.
+# With fewer contributions for each bank, a present one may have had no turn. The second held up to 915eace.
+_MIN_MEAN_CONTRIBUTION_COUNT, _EARLIER_MIN_MEAN_COUNT = 2 * TENURE_ROUND_COUNT, 4
 _SEGMENT_NAME = "presence_count"
 SEGMENTS: Mapping[str, Dense] = {_SEGMENT_NAME: Dense(1, 32, 1.0)}
 _COUNTS = "presence/counts"  # An array of a state: the distinct banks, and their contributions.
@@ -42,7 +45,8 @@ def update_counts(arrays: Arrays, sums: Segments, total: UploadSum) -> Arrays:
 def count_present_banks(arrays: Arrays, census_count: float) -> float:
     """Return how many of the `census_count` banks took part at the end, or all if that is unknown."""
     bank_count, contribution_count = arrays.get(_COUNTS, np.zeros(2)).tolist()
-    is_known = contribution_count >= max(MIN_MEAN_CONTRIBUTION_COUNT * bank_count, 1)
+    min_count = _EARLIER_MIN_MEAN_COUNT if is_before_third_revision(arrays) else _MIN_MEAN_CONTRIBUTION_COUNT
+    is_known = contribution_count >= max(min_count * bank_count, 1)
     return min(bank_count, census_count) if is_known else census_count
 
 
