@@ -48,7 +48,7 @@ and one of its machines took over twice the median CPU time for its exports. It 
 | From the commit of version 1 to 50%, 90% and 99% of the exports, s | 5.8, 10.3, 16.4 | 5.7, 8.6, 12.7 |
 | The round after that commit, s | 1.5 | **8.9** |
 
-The long round is the price of the earlier exports. The next twelve took 15.4 instead of 16.9 s, so the further cycle loses about 6 s. Two more changes followed from that run:
+That round is the first of the further cycle, so it does not delay version 1. It is the price of the earlier exports. The next twelve took 15.4 instead of 16.9 s, so the further cycle loses about 6 s. Two more changes followed from that run:
 
 - **Downloads in turn.** Aggregators serve the model in the order of the requests. The three machines that ended last got their second model after 2.2 to 2.8 s, and the median one after 1.0 s.
   A machine now downloads one model for each core at a time. I expect 1 to 2 s at the slowest machines; that is an estimate.
@@ -59,7 +59,11 @@ Nine of ten machines had their second model after 1.0 instead of 2.2 s. Half of 
 
 **99% were not reached** in the 26 s until that run was stopped. The slow machine of the second run was now saturated throughout, and had 6 of its 11 complete indexes when version 1 came after 99 s.
 Its exports then had to build the others. All other machines had their indexes, and had exported after 14.2 s. A background build then waited only 60 s for its turn, after which that machine's last builds ran at once and none ended.
-It now waits for 300 s. That was not timed, and does not make the machine faster.
+It now waits for 300 s. And the exports' precedence expired after 15 s, after which the clients took a third of that machine. It now begins again when an export gets its turn. Neither change was timed.
+
+They do not make that machine faster. A first index cost it 2.1 CPU s instead of 0.7. From 33 to 98 s its clients' rounds took 57 of 130 CPU seconds, and the builds the rest.
+With all indexes, its eleven exports would still take an estimated 19 s. Late builds at normal priority would have won an estimated 9 CPU s, and slowed the rounds at a tenth of the machines.
+Declining rounds until the indexes are complete would suffice, but could cost an overloaded consortium its quorum. Neither was built.
 
 ## What did not help, or was not built
 

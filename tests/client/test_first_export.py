@@ -29,7 +29,7 @@ def create_installer(tmp_path, model="full", current=None):
 async def test_only_the_first_attempt_at_a_first_export_is_announced(tmp_path, model, current, is_expected):
     installer, announcements = create_installer(tmp_path, model, current), []
 
-    async def fail_export():
+    async def fail_export(_):
         announcements.append(is_announced(Work.FIRST_EXPORT))
         raise FallowmereError("the disk is full")
 
@@ -45,7 +45,7 @@ async def test_announcement_of_a_long_export_ends(tmp_path, monkeypatch):
     monkeypatch.setattr(versions, "MAX_PRECEDENCE_SECONDS", 0.01)
     installer = create_installer(tmp_path)
     with mock.patch.object(
-        installer, "_install_export", lambda: wait_until(lambda: not is_announced(Work.FIRST_EXPORT))
+        installer, "_install_export", lambda _: wait_until(lambda: not is_announced(Work.FIRST_EXPORT))
     ):
         await installer.export_version()
 
@@ -69,3 +69,23 @@ async def test_banks_of_a_machine_download_in_turn(tmp_path, monkeypatch, wait_s
     assert installer.session.fetch_blob.call_count == expected_count
     answer.set()
     assert await downloads == 5 * [True]
+
+
+async def test_export_is_announced_again_when_it_gets_its_turn(tmp_path, monkeypatch):
+    installer, announcements = create_installer(tmp_path), []
+    installer.run.read_progress.return_value = None
+
+    async def load_after_first_announcement():
+        await wait_until(lambda: not is_announced(Work.FIRST_EXPORT))
+        monkeypatch.setattr(versions, "MAX_PRECEDENCE_SECONDS", 600)
+
+    async def fail_export(*_):
+        announcements.append(is_announced(Work.FIRST_EXPORT))
+        raise FallowmereError("the disk is full")
+
+    monkeypatch.setattr(versions, "MAX_PRECEDENCE_SECONDS", 0.01)
+    monkeypatch.setattr(versions, "_run_export", fail_export)
+    monkeypatch.setattr(installer, "_load_model_blob", load_after_first_announcement)
+    with pytest.raises(FallowmereError):
+        await installer.export_version()
+    assert announcements == [True]

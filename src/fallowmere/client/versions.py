@@ -106,19 +106,17 @@ class VersionInstaller:
         """
         is_first = not (self._has_tried_export or self.store.read_current())
         self._has_tried_export = True
-        with ExitStack() as announcement:
-            if is_first and self.run.spec.training.model in BUILTIN_MODELS:
-                announcement.enter_context(announce_work(Work.FIRST_EXPORT))
-                timer = asyncio.get_running_loop().call_later(MAX_PRECEDENCE_SECONDS, announcement.close)
-                announcement.callback(timer.cancel)
-            await self._install_export()
+        has_precedence = is_first and self.run.spec.training.model in BUILTIN_MODELS
+        async with _announce_export(has_precedence):
+            await self._install_export(has_precedence)
 
-    async def _install_export(self) -> None:
+    async def _install_export(self, has_precedence: bool) -> None:
         run, version = self.run, self.version
         if (progress := run.read_progress()) and (conflict := run.find_conflict(progress, version.stream)):
             raise InputError(conflict)
         model_blob = await self._load_model_blob()
-        async with _lock_file(self.export_lock_path):
+        # On a slow machine, the wait for the other banks' exports outlasts the first announcement.
+        async with _lock_file(self.export_lock_path), _announce_export(has_precedence):
             request = ExportRequest(
                 bundle_directory=str(run.node.bundle_directory),
                 state_directory=str(run.node.state_directory),
@@ -221,6 +219,17 @@ def is_later_version(record: VersionRecord, number: int, catalog: Catalog) -> bo
     digests = {version.number: version.model_digest for version in versions}
     is_listed = record.number <= max(digests, default=record.number)
     return record.number > number and is_listed and digests.get(record.number, record.model) == record.model
+
+
+@asynccontextmanager
+async def _announce_export(has_precedence: bool) -> AsyncIterator[None]:
+    """With `has_precedence`, make rounds wait during the block's first MAX_PRECEDENCE_SECONDS."""
+    with ExitStack() as announcement:
+        if has_precedence:
+            announcement.enter_context(announce_work(Work.FIRST_EXPORT))
+            timer = asyncio.get_running_loop().call_later(MAX_PRECEDENCE_SECONDS, announcement.close)
+            announcement.callback(timer.cancel)
+        yield
 
 
 @asynccontextmanager

@@ -169,13 +169,13 @@ class Worker:
         # A prefetch arrives just when the cohort's banks on this machine begin to compute.
         while is_announced(Work.ROUND) and not enrollment.has_open_assignment and time.monotonic() < deadline:  # noqa: ASYNC110
             await asyncio.sleep(POLL_SECONDS)
+        if is_announced(Work.FIRST_EXPORT):
+            return
         view, trainer, progress = self._views.get_view(), self.preparing_trainer, self.progress
         if trainer is None:
             return
         with suppress(FallowmereError, OSError):  # A round that meets the same error reports it.
             await asyncio.to_thread(trainer.prepare_rounds, view, progress.private_state)
-            if is_announced(Work.FIRST_EXPORT):
-                return
             started_at, private_state = time.monotonic(), (progress.pending or progress).private_state
             await asyncio.to_thread(trainer.prepare_batches, view, private_state, work_share=self._work_share)
             self._preparation_deadline = max(self._preparation_deadline, 2 * time.monotonic() - started_at)
