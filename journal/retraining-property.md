@@ -20,6 +20,9 @@ judges the promotion by the true probabilities. Its limits: no promoted version 
 **The limits are missed in 6 of 93.** Five cost one bank 11% to 22%, and one cost the mean 3.5%. No clearly better version was rejected. The three rejected ones were cold starts
 without a bank, which would have lost 13% to 36%.
 
+A second pass over those seeds on 73dc872 also had 6 violations: 32, 39, 55, 72, 73 and 88. Four cost one bank 12% to 24%, and three the mean 3.1% to 3.9%. Two are cold starts, which no rule for restarts can help.
+In 39 and 55 one bank's labels were wrong, and the comparison even found a significant gain; I did not check whether that bank's vote caused it.
+
 ## The cause
 
 All six have a newly trained network. Each drawn bank has a narrow pattern of its own, which one training finds and the next misses: a cold start after a shift by one day
