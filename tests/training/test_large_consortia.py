@@ -1,5 +1,7 @@
 """The network of a large consortium, and its further cycle of training."""
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,12 +9,16 @@ import pytest
 from fallowmere.bilevel.algorithm import CONVERGED
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default import server
+from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.default.curvature import DIRECTION
 from fallowmere.bilevel.default.extension import get_extension
 from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.default.packing import unpack_state
 from fallowmere.bilevel.default.settings import Settings
 from fallowmere.bilevel.default.state import ServerState
+from fallowmere.bilevel.default.structure import DenseLayout
 from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER
+from fallowmere.bilevel.segments import Dense, RowValues
 from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.generator.transactions import SCHEMA
 from fallowmere.protocol.settings import FULL_BUDGET_BYTES
@@ -67,7 +73,7 @@ def test_a_large_run_learns_and_its_banks_follow_the_stored_dimensions(tmp_path,
     assert precisions[1] > 1.2 * precisions[0]
 
 
-def create_converged_state(is_large=True, mean_log_count=10.5, step_count=150, **options):
+def create_converged_state(is_large=True, mean_log_count=10.5, step_count=80, **options):
     learner = create_learner(msgspec.structs.replace(FULL, options=options), SCHEMA, is_large)
     state = learner.algorithm.initialize(learner.model.initialize(np.random.default_rng(0)))
     values = {"round": step_count, "census/bank_count": 600, "census/mean_log_count": mean_log_count}
@@ -77,13 +83,46 @@ def create_converged_state(is_large=True, mean_log_count=10.5, step_count=150, *
 
 
 def test_the_first_cycle_is_shorter_unless_max_rounds_is_set():
-    for arguments, expected in (({}, 100), ({"max_rounds": 150}, 150), ({"is_large": False}, 150)):
+    for arguments, expected in (
+        ({}, 80),
+        ({"mean_log_count": 8}, 100),
+        ({"max_rounds": 150}, 150),
+        ({"is_large": False}, 150),
+    ):
         algorithm, state = create_converged_state(**arguments)
         assert algorithm.get_progress(state)[1] == expected
 
 
+def test_the_further_cycle_has_the_networks_length_unless_its_option_is_set():
+    for options, expected in (({}, 240), ({"max_extension_rounds": 120}, 200)):
+        algorithm, state = create_converged_state(**options)
+        assert algorithm.get_progress(state | algorithm.extend_training(state, 1000))[1] == expected
+
+
+def test_the_structure_scales_the_step_of_each_matrix_and_the_local_steps():
+    model, rng = create_learner(FULL, SCHEMA, True).model, np.random.default_rng(0)
+    parameters, plain = model.initialize(rng), replace(model.structure, step_factors={}, local_step_factor=1)
+    steps, local_shares = [], []
+    for structure in (model.structure, plain):
+        algorithm = Fallowmere("local", 8, FallowmereOptions(), structure)
+        state, rng = algorithm.initialize(parameters), np.random.default_rng(1)
+        sums = {
+            name: rng.standard_normal(item.size, np.float32) * name.startswith(DIRECTION)
+            if isinstance(item, Dense)
+            else RowValues(np.zeros(0, np.intp), np.zeros((0, item.width), np.float32))
+            for name, item in algorithm.get_upload_sizes(state).items()
+        }
+        changes = algorithm.update_server(state, sums, 1)[0]
+        state |= {name: array for name, array in changes.items() if isinstance(array, np.ndarray)}
+        matrices = DenseLayout({ENCODER: model.encoder_shapes}).split_matrices(state["momentum/step"])
+        steps.append([np.linalg.norm(matrix) for matrix in matrices])
+        local_shares.append(algorithm.get_view(state)["local_step"][0] / state["step_size"][0])
+    assert np.divide(*steps) == pytest.approx([2, 1, 1, 1] * 2, rel=0.01)
+    assert np.divide(*local_shares) == pytest.approx(1 / 3, rel=0.01)
+
+
 def test_an_extension_raises_the_steps_and_ends_at_its_own_horizon():
-    algorithm, state = create_converged_state()
+    algorithm, state = create_converged_state(step_count=150, max_extension_rounds=200)
     extended = state | algorithm.extend_training(state, 200)
     assert not extended[CONVERGED][0]
     assert algorithm.get_progress(extended)[:2] == (150, 350)
@@ -98,12 +137,12 @@ def test_an_extension_raises_the_steps_and_ends_at_its_own_horizon():
 @pytest.mark.parametrize(
     ("arguments", "max_step_count"),
     [
-        ({"is_large": False}, 500),
-        ({"mean_log_count": 6}, 500),
+        ({"is_large": False, "step_count": 150}, 500),
+        ({"mean_log_count": 6, "step_count": 150}, 500),
         ({"mean_log_count": 8, "step_count": 100}, 500),
         ({"step_count": 50}, 500),
         ({"max_extension_rounds": 0}, 500),
-        ({}, 100),
+        ({}, 79),
     ],
     ids=["usual network", "few frauds", "repeated rows", "stopped early", "turned off", "small budget"],
 )

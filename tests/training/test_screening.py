@@ -8,7 +8,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.api import load_scorer
+from fallowmere.bilevel.problem import ENCODER
 from fallowmere.data.rows import Rows
+from fallowmere.data.schema import SCHEMA_FILE_NAME, load_schema
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.runs.parents import adapt_parent
 from fallowmere.serving.explain import explain_labels
@@ -16,6 +18,7 @@ from fallowmere.serving.export import export_model
 from fallowmere.stages.screening import MIN_NUMERIC_COUNT
 from fallowmere.stages.states import ScreeningState, TrainingState
 from fallowmere.training.blobs import read_model_blob
+from fallowmere.training.job import create_learner, create_rng
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
 from tests.serving.test_export import run_onnx
@@ -87,6 +90,21 @@ def test_second_round_drops_noisy_copies_of_predictive_columns(tmp_path):
     simulator.run_round(simulator.bank_ids)
     selected = set(simulator.state.header.dimensions.columns.numeric)
     assert set(range(100, 118)) <= selected and not selected & set(range(20))
+
+
+@pytest.mark.parametrize("has_column_units", [True, msgspec.UNSET], ids=["current", "915eace"])
+def test_large_network_keeps_the_initialization_with_which_its_run_began(directory, has_column_units):
+    settings, schema = TrainingSettings(model="full"), load_schema(directory / SCHEMA_FILE_NAME)
+    learner = create_learner(settings, schema, is_large=True)
+    learner = learner.resize(msgspec.structs.replace(learner.dimensions, has_column_units=has_column_units))
+    simulator = Simulator(settings, directory, directory.with_suffix(".cache"), learner, is_masked=True)
+    while not isinstance(simulator.state.stage, TrainingState):
+        simulator.run_round(simulator.bank_ids)
+    model = simulator.get_model()
+    assert model.header.dimensions.columns
+    assert model.header.dimensions.has_column_units is has_column_units
+    expected = simulator.learner.model.initialize(create_rng(settings.seed, "initialize"))[ENCODER]
+    np.testing.assert_allclose(model.parameters[ENCODER], expected, rtol=0.01)
 
 
 def test_export_onnx_and_explain_read_the_same_columns(directory, simulator, tmp_path):

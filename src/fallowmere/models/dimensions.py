@@ -27,6 +27,8 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         columns: The columns that the network reads, if screening has chosen them. Otherwise it reads all.
         is_large: Whether this is a large consortium's network, whose tables have other limits and priors.
         member_count: The members of an ensemble, among which each layer is divided equally. Otherwise 1.
+        has_column_units: Whether training starts from `fallowmere.models.fraud.initialization`, with the
+            steps and the horizon that suit it. A large network of 915eace or earlier lacks it.
     """
 
     embedding_rows: _Size
@@ -39,6 +41,7 @@ class Dimensions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     columns: ColumnSelection | msgspec.UnsetType = msgspec.UNSET
     is_large: bool | msgspec.UnsetType = msgspec.UNSET
     member_count: _Size | msgspec.UnsetType = msgspec.UNSET
+    has_column_units: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if any(width % (self.member_count or 1) for width in self.hidden_widths):

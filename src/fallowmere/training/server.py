@@ -334,9 +334,12 @@ class ServerTrainer:
     def _initialize_network(self, header: StateHeader, columns: ColumnSelection) -> tuple[Dimensions, Arrays]:
         is_large = bool(header.dimensions and header.dimensions.is_large)
         model = create_fraud_model(cast(ModelSize, self._settings.model), self._schema, columns, is_large)
-        parameters = model.initialize(create_rng(self._settings.seed, "initialize"))
         dimensions = model.network.dimensions
-        return dimensions, self._learner.resize(dimensions).algorithm.initialize(parameters)
+        if not (header.dimensions and header.dimensions.has_column_units):
+            dimensions = replace(dimensions, has_column_units=UNSET)
+        learner = self._learner.resize(dimensions)
+        parameters = learner.model.initialize(create_rng(self._settings.seed, "initialize"))
+        return dimensions, learner.algorithm.initialize(parameters)
 
     def _pack_model(self, header: StateHeader, arrays: Arrays, scaling: Arrays) -> Buffer:
         version_one_state = arrays if header.needs_conversion else None

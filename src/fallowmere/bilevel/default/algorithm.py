@@ -396,6 +396,7 @@ class Fallowmere:
 
     def _create_view(self, state: ServerState) -> View:
         step_size = state.step_size / server.compute_mean_weight(self._settings, state)
+        step_size *= self._settings.structure.local_step_factor
         return View(
             state.round,
             state.block_sizes,

@@ -38,12 +38,14 @@ def extend_training(settings: Settings, state: Arrays, max_step_count: float) ->
     A run has at most one. It must be at least as long as the first, since a shorter one gains little.
     """
     is_first_cycle = settings.extension is None and settings.horizon_share == 1
-    if not (settings.structure.is_extensible and is_first_cycle and get_scalar(state, CONVERGED)):
+    if not (settings.structure.max_extension_rounds and is_first_cycle and get_scalar(state, CONVERGED)):
         return {}
     current = unpack_state(ServerState, state)
     useful_count = min(server.count_useful_rounds(current), count_fresh_rounds(settings, current))
     useful_count -= current.round
-    step_count = int(min(useful_count, max_step_count, settings.options.max_extension_rounds))
+    if (max_round_count := settings.options.max_extension_rounds) is None:
+        max_round_count = settings.structure.max_extension_rounds
+    step_count = int(min(useful_count, max_step_count, max_round_count))
     has_stopped_early = current.round < server.compute_horizon(settings, current)
     if has_stopped_early or step_count < current.round:
         return {}

@@ -18,6 +18,7 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         max_rounds: The limit on the horizon: the round until which the steps shrink, and the run ends.
             By default it is the model's `Structure.max_rounds`.
         max_extension_rounds: The limit on the further training of a large consortium; 0 turns it off.
+            By default it is the model's `Structure.max_extension_rounds`.
         server_step: The server's step on the dense matrices, as a multiple of the Newton step.
         max_change: The limit on the root mean square singular value of that step on a matrix.
         momentum: The decay of the server's Nesterov momentum.
@@ -35,7 +36,7 @@ class FallowmereOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     """
 
     max_rounds: PositiveCount | None = None
-    max_extension_rounds: Annotated[int, msgspec.Meta(ge=0)] = 200
+    max_extension_rounds: Annotated[int, msgspec.Meta(ge=0)] | None = None
     server_step: StepSize = 0.3
     max_change: Positive = 0.3
     momentum: Decay = 0.5

@@ -58,6 +58,8 @@ WORSE_ROUND_COUNT = 20
 RESTART_BANK_RATIO = 1.25
 AVERAGE_SLOPE_RATIO = 0.5  # An average of checkpoints is too small, so scaling it up also helps on new rows.
 HORIZON_SCALE, HORIZON_POWER = 2.4, 0.34
+# `Structure.saved_round_count` grows from 0 between these. With the second, a further cycle follows.
+SAVING_EXAMPLE_COUNTS = (4e6, 8e6)
 FINAL_STEP_SHARE = 0.1
 AVERAGE_POWER = 8  # An iterate's weight in the moving average grows with about this power of its round.
 PRECISION_STEP, OFFSET_STEP = 0.5, 0.7
@@ -101,7 +103,9 @@ def compute_horizon(settings: Settings, state: ServerState) -> float:
     """Return the number of steps after which the current cycle of training ends."""
     if settings.extension:
         return settings.extension[1]
-    max_rounds = settings.options.max_rounds or settings.structure.max_rounds
+    structure, example_count = settings.structure, state.census.example_count
+    saved_count = round(np.interp(example_count, SAVING_EXAMPLE_COUNTS, (0, structure.saved_round_count)))
+    max_rounds = settings.options.max_rounds or structure.max_rounds - saved_count
     return settings.horizon_share * min(count_useful_rounds(state), max_rounds)
 
 
@@ -232,10 +236,11 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
         layout, state.curvature.factors, penalties, gradient, options.damping, state.precisions
     )
     newton_norm = float(np.linalg.norm(step))
-    for name, matrix in zip(layout.block_names, layout.split_matrices(step), strict=True):
+    factors = settings.structure.list_step_factors(layout)
+    for name, matrix, factor in zip(layout.block_names, layout.split_matrices(step), factors, strict=True):
         matrix *= options.server_step
         clip_in_place(matrix.ravel(), options.max_change * math.sqrt(min(matrix.shape)))
-        matrix *= STEP_SHARES.get(name, 1) * compute_schedule(settings, state)
+        matrix *= factor * STEP_SHARES.get(name, 1) * compute_schedule(settings, state)
     momentum = add_step(
         adapt_scale(state.momentum, gradient, options.momentum), step, gradient, options.momentum
     )

@@ -57,9 +57,12 @@ class Structure:
         create_optional_blocks: Returns the initial values of the blocks that format version 1 lacks.
         min_head_precision: The least prior precision of a private head's difference from the shared one.
         max_rounds: The default of that option.
-        is_extensible: Whether a run with enough examples trains on after its first evaluation.
+        saved_round_count: What a run with many millions of examples subtracts from that default.
+        max_extension_rounds: The default of that option. With 0, no run trains on after its first evaluation.
         member_count: The members that read the tables in a round, each with its own examples.
         row_factor: Multiplies the options `fraud_rows` and `legitimate_rows`.
+        step_factors: For some blocks, a factor on the server's step for each of their `matrices`.
+        local_step_factor: Multiplies the option `local_step`.
     """
 
     matrices: Mapping[str, Sequence[Shape]] = field(default_factory=dict)
@@ -70,9 +73,20 @@ class Structure:
     create_optional_blocks: Callable[[], Arrays] = dict
     min_head_precision: float = MIN_HEAD_PRECISION
     max_rounds: int = DEFAULT_MAX_ROUNDS
-    is_extensible: bool = False
+    saved_round_count: int = 0
+    max_extension_rounds: int = 0
     member_count: int = 1
     row_factor: int = 1
+    step_factors: Mapping[str, Sequence[float]] = field(default_factory=dict)
+    local_step_factor: float = 1.0
+
+    def list_step_factors(self, layout: "DenseLayout") -> list[float]:
+        """Return the factor of each matrix of `layout`."""
+        return [
+            factor
+            for name, shapes in layout.blocks.items()
+            for factor in self.step_factors.get(name, [1] * len(shapes))
+        ]
 
 
 def split_vector(vector: Vector, sizes: Sequence[int]) -> list[Vector]:

@@ -81,7 +81,11 @@ LARGE_TABLES = {
     EFFECTS: replace(TABLES[EFFECTS], upload_rows=6144, view_rows=24_000, precision=20.0),
     EMBEDDING: replace(TABLES[EMBEDDING], precision=1200.0),
 }
-LARGE_MIN_HEAD_PRECISION, LARGE_MAX_ROUNDS = 5.0, 100
+LARGE_MIN_HEAD_PRECISION, LARGE_MAX_ROUNDS, LARGE_MAX_EXTENSION_ROUNDS = 5.0, 100, 200
+# With `Dimensions.has_column_units`. The first layer's weights start larger, and its hinges have far to move.
+COLUMN_UNIT_SAVED_ROUNDS, COLUMN_UNIT_MAX_EXTENSION_ROUNDS = 20, 160
+FIRST_LAYER_STEP_FACTOR = 2.0
+LOCAL_STEP_FACTOR = 1 / 3  # A bank has one step size for all matrices, and would diverge with the larger one.
 THRESHOLD_SCALE, UNPENALIZED_COLUMN_COUNT = 0.7, 5
 MAX_ROW_CURVATURE = 4.0
 SEGMENT_PRECISION = 300.0
@@ -128,7 +132,7 @@ class FraudModel:
         threshold = THRESHOLD_SCALE * math.log(
             max(len(self.network.categorical_inputs) / UNPENALIZED_COLUMN_COUNT, 1)
         )
-        return Structure(
+        structure = Structure(
             matrices={
                 ENCODER: self.encoder_shapes,
                 HEAD: [(1, width), (DENSE_HEAD_ROWS - 1, width)],
@@ -147,9 +151,19 @@ class FraudModel:
             create_optional_blocks=self._create_optional_blocks,
             min_head_precision=LARGE_MIN_HEAD_PRECISION if is_large else MIN_HEAD_PRECISION,
             max_rounds=LARGE_MAX_ROUNDS if is_large else DEFAULT_MAX_ROUNDS,
-            is_extensible=is_large,
+            max_extension_rounds=LARGE_MAX_EXTENSION_ROUNDS if is_large else 0,
             row_factor=LARGE_ROW_FACTOR if is_large else 1,
             member_count=self.network.member_count,
+        )
+        if not self.network.dimensions.has_column_units:
+            return structure
+        member_factors = [FIRST_LAYER_STEP_FACTOR] + [1.0] * (len(self.network.layer_shapes) - 1)
+        return replace(
+            structure,
+            saved_round_count=COLUMN_UNIT_SAVED_ROUNDS,
+            max_extension_rounds=COLUMN_UNIT_MAX_EXTENSION_ROUNDS,
+            step_factors={ENCODER: member_factors * self.network.member_count},
+            local_step_factor=LOCAL_STEP_FACTOR,
         )
 
     def initialize(self, rng: np.random.Generator) -> Arrays:
@@ -260,6 +274,7 @@ def create_fraud_model(
         columns=columns or msgspec.UNSET,
         is_large=is_large or msgspec.UNSET,
         member_count=LARGE_MEMBER_COUNT if is_large else msgspec.UNSET,
+        has_column_units=is_large or msgspec.UNSET,
     )
     return _create_model(size, schema, small, category_size=small.embedding_width + 1)
 

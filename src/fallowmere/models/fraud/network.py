@@ -22,6 +22,7 @@ from msgspec import UNSET, structs
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.rows import Rows
 from fallowmere.models.dimensions import Dimensions
+from fallowmere.models.fraud.initialization import initialize_first_layer, initialize_later_layer
 from fallowmere.models.indices import Indices as Indices
 from fallowmere.models.kernels.dense import (
     DenseKernels,
@@ -159,15 +160,23 @@ class Network:
         return layers
 
     def initialize_encoder(self, rng: np.random.Generator) -> Vector:
-        """Return normal weights of variance gain^2 / input width, and zeros for ramps and biases."""
+        """Return normal weights of variance gain^2 / input width, and zeros for ramps and biases.
+
+        With `Dimensions.has_column_units`, see `fallowmere.models.fraud.initialization` instead.
+        """
         encoder = np.zeros(self.encoder_size, np.float32)
         later_gain = LARGE_LATER_GAIN if self.dimensions.is_large else LATER_GAIN
         for position, layer in enumerate(self.unpack_matrices(encoder)):
             depth = position % len(self.layer_shapes)
-            weights = layer[: -1 if depth else self.embedded_inputs.stop]
-            weights[:] = rng.normal(
-                0, (later_gain if depth else FIRST_GAIN) / math.sqrt(len(weights)), weights.shape
-            )
+            if not self.dimensions.has_column_units:
+                weights = layer[: -1 if depth else self.embedded_inputs.stop]
+                weights[:] = rng.normal(
+                    0, (later_gain if depth else FIRST_GAIN) / math.sqrt(len(weights)), weights.shape
+                )
+            elif depth:
+                initialize_later_layer(layer, rng)
+            else:
+                initialize_first_layer(layer, self.embedded_inputs.start // 2, self.embedded_inputs.stop, rng)
         return encoder
 
     def get_embedding_indices(self, rows: Rows) -> Indices:
