@@ -26,6 +26,7 @@ The authors, and the testers and reviewers that they name, are language models.
 - [Daily retraining of a large consortium](daily-fine-tuning.md)
 - [Quality on small banks and public data up to 8324d74](earlier-quality.md)
 - [Ending or extending the trees by their held-out gain](tree-gain-test.md)
+- [The slow rounds after the network's training](stage-tails.md)
 - [The mixture of the network and the shared trees](mixture.md)
 - [Codes for frequent categories](category-codes.md)
 
@@ -64,6 +65,8 @@ The authors, and the testers and reviewers that they name, are language models.
 - [The round protocol](protocol.md)
 - [Three round trips for a round](round-path.md)
 - [From the last upload to the next assignment](round-tail.md)
+- [The servers' sequence in a masked round](commit-sequence.md)
+- [From the commit to the last merged upload](round-delivery.md)
 - [Which banks to select, how many, and when](selection.md)
 - [Health as progress, for aggregators and rounds](aggregator-health.md)
 - [One connection for a bank](bank-connection.md)
@@ -111,8 +114,10 @@ The authors, and the testers and reviewers that they name, are language models.
 - [No compilation on the default path](cold-start-compilation.md)
 - [The cost of a bank's round](bank-round.md)
 - [Taking a bank's work off a round's critical path](bank-critical-path.md)
+- [A bank's computation between its grant and its upload](bank-computation.md)
 - [The main job and no-op rounds on one machine](one-machine.md)
 - [A bank's start, and the serial parts of a local run](bank-start.md)
+- [The two ends of the main job, and the banks' background work](start-and-export.md)
 - [The measurements of release 8a9433c](first-release-performance.md)
 - [Thousands of banks that connect at once](handshakes.md)
 

@@ -15,6 +15,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A run with other columns accepted an emptied table](emptied-table-under-another-schema.md)
 - [`export` during a table rewrite deleted the running client's cache](export-deletes-client-cache.md)
 - [A client without a cache fitted its head to a half-written table](first-index-of-half-written-table.md)
+- [`12.501` in a text column of a Parquet file was read as a fraction](grouped-numbers-in-parquet-text.md)
 - [The final head was fitted to replaced tables](head-from-previous-rows.md)
 - [A table of only a header replaced a client's rows](header-replaces-rows.md)
 - [The id column of the held-out split changed](held-out-id-column-changes.md)
@@ -22,6 +23,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [An added row changed the id column after a lost cache](id-column-follows-added-rows.md)
 - [One index without the id column changed the held-out rows for good](id-column-forgotten.md)
 - [Ids that were rounded to 7 to 15 digits were accepted](ids-rounded-by-printf.md)
+- [Ids that float64 had rounded were accepted if they looked like integers](ids-rounded-to-whole-numbers.md)
 - [Joiners and direction controls made two categories of one](joiners-split-categories.md)
 - [Ids, amounts and times were misread without a message](misread-ids-and-amounts.md)
 - [A bank without training rows scored every row as a fraud](no-training-rows-score-as-frauds.md)
@@ -47,8 +49,10 @@ The testers, reviewers and developers that they name are language models. [docs/
 
 - [An appended category deleted the trees, and that version was promoted](added-column-drops-trees.md)
 - [The baselines predicted a small part of the frauds](baselines-miscalibrated.md)
+- [bfloat16 miscalibrated a model without numeric columns](bfloat16-without-numeric-columns.md)
 - [Calibration made a strong bounded column constant](bounded-column-made-constant.md)
 - [The census's error decided how much a run overfitted](census-error-overfits.md)
+- [A proposal that was far better than its parent could get only half the weight](clipped-gains-tie.md)
 - [The trusted correction changed a bank's fraud rate](correction-shifts-fraud-rate.md)
 - [A custom model's validation loss read the evaluation rows, and was 0 if not measured](custom-model-validation-loss.md)
 - [One hour of final rows set the whole reporting curve](delay-curve-from-few-final-rows.md)
@@ -65,6 +69,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [The likelihood confuses frauds and label errors (partly open)](latent-classes-confused.md)
 - [Categories with equal fraud rates got very different scores](low-risk-scores-scatter.md)
 - [Segments and sources were merged, and an unseen segment got another's head](merged-segments.md)
+- [The mixture round closed without the only large bank, and the run discarded its trees](mixture-misses-large-bank.md)
 - [Timestamps of one day lost their signal](narrow-columns.md)
 - [A gradient of nearly 0 skipped the first training rounds](only-segment-skips-a-round.md)
 - [A custom model with constrained parameters could not start](probe-stops-constrained-model.md)
@@ -82,6 +87,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Skewed counts were limited like time columns](skewed-counts-taken-for-times.md)
 - [One source for each channel hid most frauds](source-tied-to-channel.md)
 - [The source weights did not fall with a source's noise](source-weights-ignore-noise.md)
+- [A custom model with `nn.Embedding(sparse=True)` failed](sparse-embedding-fails.md)
 - [The stop delivered a nearly initial model](stop-delivers-early-round.md)
 - [An export of 8a9433c loses categories whose spelling has changed](stored-export-loses-categories.md)
 - [A stored run of 8a9433c exported other scores](stored-run-scores.md)
@@ -116,6 +122,8 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A network of one day's rows replaced one of 40 days' rows](few-rows-replace-current-version.md)
 - [`evaluate` paired scores by position if the ids differed in case](id-case-pairs-by-position.md)
 - [`predict --key` refused a label column with nulls](label-as-key-refused.md)
+- [The ONNX graph took `CAFÉ` for another category than `café`](onnx-reads-other-letters.md)
+- [`status` judged a run by another run's timeout](other-run-judged-by-wrong-timeout.md)
 - [Outputs replaced inputs, links and pipes](outputs-replace-inputs.md)
 - [Other users and older runtimes could not read the outputs](outputs-unusable-by-other-programs.md)
 - [Reasons printed bytes literals, and named unknown segments](reasons-misspell-values.md)
