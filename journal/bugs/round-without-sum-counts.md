@@ -37,7 +37,9 @@ in 11 reboots was still skipped. The reports now have a digest of each entry.
 
 **What remains.** An empty record is still committed in these cases. It changes no model, and counts only towards the limit of 1,000 rounds.
 
-- The power fails in the few milliseconds in which a seal is staged and in no mirror. It may be released, or never ordered. Holders that wait for their mirror would settle that, for an fsync in each round.
+- The power fails while a seal is staged and in no mirror. It may be released, or never ordered. That lasts about one etcd write and one fsync, which is a large share of a tiny round: of 14 reboots of a
+  continuous test run on two loaded cores, 5 left a stored seal, of which 3 were completed and 2 were only staged. Holders that wait for their mirror would settle it, for an fsync in each round. So would replicas that
+  tell a new leader of a staged seal that its claim has displaced, so that it draws a new secret; a seal that a majority has staged could then be completed. That is not built.
 - A stored seal has a bank that was revoked since, or lacks a raised quorum, or its keys are lost. No fix is possible: its masks may be released, so a retry would be the round's second sum, and it must not be merged.
 - A restore that loses a seal lets that round's number get a second sum, of new uploads under a new secret. No restored server knows of the seal, and the banks are never told of one.
 

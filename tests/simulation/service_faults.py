@@ -77,11 +77,13 @@ class ServiceFaultInjector(OperatorFaultInjector):
     def restore_replicas(self):
         """Copy the newest disk now, and restore every replica from it after a while."""
         machines = [item for item in self._world.replicas.machines.values() if item.storage]
-        statuses = {machine: machine.replica.get_status() for machine in machines}
         if self._is_restoring or len(machines) < self._scenario.replica_count:
             return
-        source = max(machines, key=lambda machine: statuses[machine].report.position)
-        status = statuses[source]
+        # A stopped replica's report has no position.
+        source = max(
+            machines, key=lambda item: (item.storage.state.watermark, bool(item.storage.staged_write))
+        )
+        status = source.replica.get_status()
         if source.is_running and status.report.phase is Phase.SERVING and not status.missing_blob_count:
             self._is_restoring = True
             fields = {name: copy.copy(getattr(self._world.history, name)) for name in _RESTORED_FIELDS}
