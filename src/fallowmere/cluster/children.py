@@ -31,7 +31,6 @@ from fallowmere.provisioning.provision import get_bundle_directory
 from fallowmere.serving.version_export import start_export_server
 from fallowmere.training.warmup import compile_kernels, load_model_kernels
 from fallowmere.transport.identity import Role
-from fallowmere.work_priority import PRIORITY_LOCK_FILE_NAME, priority_lock_path
 
 # One export can compute while the other waits for the disk.
 EXPORTS_PER_CORE = 2
@@ -46,9 +45,6 @@ def run_task(directory: RunDirectory, encoded_task: bytes) -> None:
     if task.role is Role.CLIENT and task.is_single_machine:
         # Hundreds of runnable banks delay the servers even at the highest niceness (journal/fan-in.md).
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    elif task.role is Role.CLIENT:
-        # On a single machine some bank always computes, so a shared lock would only delay the builds.
-        priority_lock_path.set(directory.path / PRIORITY_LOCK_FILE_NAME)
     if task.role is Role.CLIENT and task.follows_runs:
         start_export_server(
             load_run(get_bundle_directory(directory.path, task.name) / RUN_FILE_NAME).training
