@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fallowmere.bilevel.algorithm import Algorithm
 from fallowmere.bilevel.default.algorithm import Fallowmere
+from fallowmere.bilevel.default.divergence import create_divergence_arrays
 from fallowmere.bilevel.problem import ENCODER, Arrays
 from fallowmere.codec.layout import UploadLayout
 from fallowmere.codec.quantizer import derive_seed
@@ -164,7 +165,7 @@ class ServerTrainer:
             )
             arrays = learner.algorithm.initialize(parameters)
             if isinstance(learner.algorithm, Fallowmere):
-                arrays |= create_revision_arrays()
+                arrays |= create_revision_arrays() | create_divergence_arrays()
             if export is not None and isinstance(learner.algorithm, Fallowmere):
                 arrays |= create_parent_arrays(export, learner.algorithm, arrays)
             if baseline is not None:

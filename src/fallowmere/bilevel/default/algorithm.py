@@ -7,9 +7,10 @@ from typing import cast
 import numpy as np
 
 from fallowmere.bilevel.algorithm import CONVERGED, IS_MASKED, LOST_STATE, WORK_SHARE, Segments
-from fallowmere.bilevel.arrays import create_scalar, get_scalar, select_blocks
+from fallowmere.bilevel.arrays import create_scalar, get_group, get_scalar, name_group, select_blocks
 from fallowmere.bilevel.default import (
     census,
+    divergence,
     extension,
     monitor,
     outliers,
@@ -260,6 +261,13 @@ class Fallowmere:
         elif ROW_OVERLAP in state and result.round == 0 and not current.is_restarted:
             current = replace(current, row_overlap=server.estimate_row_overlap(result, current))
         monitor_state, metrics = monitor.update_monitor(result.monitor, sums)
+        if transforms is server.TRANSFORMS and (group := get_group(divergence.DIVERGENCE, state)):
+            detector, should_revert = divergence.detect_divergence(
+                unpack_state(divergence.DivergenceState, group), metrics.get("outer_loss"), result.round
+            )
+            others |= name_group(divergence.DIVERGENCE, pack_state(detector))
+            if should_revert:
+                transforms, metrics["reverted"] = divergence.REVERT_TRANSFORMS, 1.0
         for transform in transforms:
             result = transform(result, current)
         table_changes = server.compute_table_changes(result, state, current)

@@ -249,13 +249,14 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
     return replace(state, point=point, momentum=momentum, step_size=step_size)
 
 
-def _get_average_decay(round_index: int) -> float:
+def get_average_decay(round_index: int) -> float:
+    """Return the weight of the previous moving average after the step of `round_index`."""
     return round_index / (round_index + AVERAGE_POWER)
 
 
 def keep_best_average(state: ServerState, current: Round) -> ServerState:
     """Update the moving average of the point, and keep it unless the validation loss has risen."""
-    average = update_average(state.average, state.point, _get_average_decay(state.round))
+    average = update_average(state.average, state.point, get_average_decay(state.round))
     stopping = update_stopping(
         state.stopping,
         current.sums[VALIDATION],
@@ -316,7 +317,7 @@ def list_recurrences(settings: Settings, round_index: int) -> Recurrences:
     return {
         velocity: ((velocity, decay), (step, 1.0)),
         "point": ((velocity, decay), (step, -1.0), ("point", 1.0)),
-        "average": (("average", -1.0), ("point", 1 - _get_average_decay(round_index)), ("average", 1.0)),
+        "average": (("average", -1.0), ("point", 1 - get_average_decay(round_index)), ("average", 1.0)),
     }
 
 
