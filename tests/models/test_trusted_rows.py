@@ -17,12 +17,7 @@ def measure_fraud_losses(simulator):
     return [-np.log(simulator.learner.model.score(parameters, rows)).mean() for rows in samples]
 
 
-OVERSHOOT = pytest.mark.xfail(strict=False, reason="rounding decides whether the server's step overshoots")
-
-
-@pytest.mark.parametrize(
-    ("seed", "head"), [(0, "local"), pytest.param(1, "global", marks=OVERSHOOT), (2, "local"), (3, "local")]
-)
+@pytest.mark.parametrize(("seed", "head"), [(0, "local"), (1, "global"), (2, "local"), (3, "local")])
 def test_large_bank_does_not_memorize_its_trusted_rows(tmp_path, seed, head):
     directory = write_consortium(tmp_path / "data", seed, [-4] * 2, (200_000, 600, 30_000), column_count=10)
     # Masked, like a deployment's run. Two plain uploads give the number of frauds only within a factor of 10.
