@@ -230,7 +230,12 @@ class History:
         entries[ANCESTRY_KEY] = msgspec.json.encode(extend_ancestry(summary.ancestry, ancestor))
         if not is_continuous:
             entries[HISTORY_KEY] = ancestor.id.encode()
-            entries[DATA_PREFIX + INHERITANCE_KEY] = _encode_inheritance(mirrored, entries, majority_digests)
+            entries.pop(DATA_PREFIX + INHERITANCE_KEY, None)
+            inheritance = _create_inheritance(mirrored, entries, majority_digests)
+            if inheritance.settled_keys:
+                entries[DATA_PREFIX + INHERITANCE_KEY] = msgspec.json.encode(
+                    inheritance, order="deterministic"
+                )
         batches = _split_entries(entries)
 
         async def write_batches() -> None:
@@ -385,12 +390,12 @@ def _hash_resident(entries: Changes) -> dict[str, str]:
     }
 
 
-def _encode_inheritance(mirrored: Changes, exported: Changes, majority_digests: Set[str]) -> bytes:
+def _create_inheritance(mirrored: Changes, exported: Changes, majority_digests: Set[str]) -> Inheritance:
     # etcd may never have ordered the staged write.
     ordered = _hash_resident(mirrored).items() & _hash_resident(exported).items()
     keys = frozenset(key for key, digest in ordered if digest in majority_digests)
     history_id = (mirrored.get(HISTORY_KEY) or b"").decode()
-    return msgspec.json.encode(Inheritance(history_id, keys), order="deterministic")
+    return Inheritance(history_id, keys)
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:
