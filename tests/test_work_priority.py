@@ -1,4 +1,4 @@
-"""The locks that order the work of one machine. Each block opens the file anew, as a process would."""
+"""The locks that order the work of a bank. Each block opens the file anew, as a process would."""
 
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -11,7 +11,6 @@ from fallowmere.work_priority import (
     MIN_RUN_SECONDS,
     RoundPauser,
     Work,
-    acquire_slot,
     announce_work,
     is_announced,
     priority_lock_path,
@@ -44,17 +43,6 @@ def test_work_is_announced_until_its_last_block_ends():
     assert not is_announced(Work.ROUND)
 
 
-def test_each_kind_of_work_has_its_own_slots(clock):
-    with ExitStack() as stack:
-        for work in Work:
-            results = [stack.enter_context(acquire_slot(work, 2, 5, clock.sleep)) for _ in range(3)]
-            assert results == [True, True, False]
-        assert not any(map(is_announced, Work))
-        clock.on_sleep = stack.close
-        with acquire_slot(Work.FIRST_INDEX, 2, 5, clock.sleep) as is_acquired:
-            assert is_acquired
-
-
 def test_pause_ends_with_the_round(clock):
     with ExitStack() as stack:
         stack.enter_context(announce_work(Work.ROUND))
@@ -83,7 +71,5 @@ def test_no_pause_begins_after_the_timeout(clock):
 @pytest.mark.parametrize("has_path", [False, True])
 def test_missing_lock_file_delays_nothing(tmp_path, has_path):
     priority_lock_path.set(tmp_path / "missing" / "priority.lock" if has_path else None)
-    with announce_work(Work.ROUND), acquire_slot(Work.FIRST_INDEX, 1, 0):
+    with announce_work(Work.ROUND):
         assert not is_announced(Work.ROUND)
-        with acquire_slot(Work.FIRST_INDEX, 1, 0) as is_acquired:
-            assert is_acquired

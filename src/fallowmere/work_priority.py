@@ -1,9 +1,9 @@
-"""Orders the work of the processes that share a lock file, and with it a machine's cores.
+"""Orders the work of a bank's processes, through a lock file.
 
 The scheduler's idle priority does not suffice: an idle process still takes the sibling of a busy hardware
-thread, and ten first indexes that share two cores all end last (journal/start-and-export.md).
+thread (journal/start-and-export.md).
 
-Each kind of work locks its own bytes of the file. The kernel releases a lock when its process ends. The locks
+Each kind of work locks its own byte of the file. The kernel releases a lock when its process ends. The locks
 only affect speed, so every wait is bounded, and a file that cannot be locked is ignored.
 """
 
@@ -12,7 +12,7 @@ import math
 import os
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from enum import IntEnum
@@ -26,7 +26,6 @@ MAX_PAUSE_SECONDS, MIN_RUN_SECONDS = 2.0, 1.0
 # Locks of an open file description, which two threads do not share. conda's builds of Python lack the names.
 _F_OFD_GETLK, _F_OFD_SETLK = 36, 37
 _FLOCK = struct.Struct("hhqqi4x")
-_SLOT_OFFSET_FACTOR = 1 << 16
 
 # None if this process coordinates its work with no other.
 priority_lock_path: ContextVar[Path | None] = ContextVar("priority_lock_path", default=None)
@@ -36,17 +35,17 @@ class Work(IntEnum):
     """A kind of work. Its value is the offset of the byte that `announce_work` locks."""
 
     ROUND = 0
-    FIRST_INDEX = 1
-    COMPLETE_INDEX = 2
-    FIRST_EXPORT = 3
-    MODEL_DOWNLOAD = 4
+    COMPLETE_INDEX = 1
+    FIRST_EXPORT = 2
 
 
 @contextmanager
 def announce_work(work: Work) -> Iterator[None]:
     """Make `is_announced(work)` true during the block. This never waits."""
     with _open_lock_file() as descriptor:
-        _try_lock(descriptor, fcntl.F_RDLCK, work)
+        if descriptor is not None:
+            with suppress(OSError):
+                fcntl.fcntl(descriptor, _F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, work, 1, 0))
         yield
 
 
@@ -61,21 +60,12 @@ def is_announced(work: Work) -> bool:
 
 def wait_for_work(work: Work, timeout_seconds: float) -> bool:
     """Return True once `work` is not announced, or False after `timeout_seconds`."""
-    return _poll_until(lambda: not is_announced(work), timeout_seconds, time.sleep)
-
-
-@contextmanager
-def acquire_slot(
-    work: Work, slot_count: int, timeout_seconds: float, sleep: Callable[[float], object] = time.sleep
-) -> Iterator[bool]:
-    """Hold one of the `slot_count` slots of `work`, and yield False if none was free in `timeout_seconds`."""
-    offsets = range(work * _SLOT_OFFSET_FACTOR, work * _SLOT_OFFSET_FACTOR + slot_count)
-    with _open_lock_file() as descriptor:
-        yield _poll_until(
-            lambda: any(_try_lock(descriptor, fcntl.F_WRLCK, len(Work) + offset) for offset in offsets),
-            timeout_seconds,
-            sleep,
-        )
+    deadline = time.monotonic() + timeout_seconds
+    while is_announced(work):
+        if time.monotonic() >= deadline:
+            return False
+        time.sleep(POLL_SECONDS)
+    return True
 
 
 class RoundPauser:
@@ -103,24 +93,3 @@ def _open_lock_file() -> Iterator[int | None]:
                 descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
                 stack.callback(os.close, descriptor)
         yield descriptor
-
-
-def _try_lock(descriptor: int | None, lock_type: int, offset: int) -> bool:
-    """Return False only if another lock covers the byte at `offset`."""
-    try:
-        if descriptor is not None:
-            fcntl.fcntl(descriptor, _F_OFD_SETLK, _FLOCK.pack(lock_type, os.SEEK_SET, offset, 1, 0))
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
-    return True
-
-
-def _poll_until(
-    is_done: Callable[[], bool], timeout_seconds: float, sleep: Callable[[float], object]
-) -> bool:
-    deadline = time.monotonic() + timeout_seconds
-    while not is_done():
-        if time.monotonic() >= deadline:
-            return False
-        sleep(POLL_SECONDS)
-    return True

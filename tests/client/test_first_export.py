@@ -1,6 +1,5 @@
-"""Which exports make the rounds wait, and the order of their downloads."""
+"""Which exports make the rounds wait."""
 
-import asyncio
 from contextlib import suppress
 from unittest import mock
 
@@ -48,27 +47,6 @@ async def test_announcement_of_a_long_export_ends(tmp_path, monkeypatch):
         installer, "_install_export", lambda _: wait_until(lambda: not is_announced(Work.FIRST_EXPORT))
     ):
         await installer.export_version()
-
-
-@pytest.mark.parametrize(("wait_seconds", "expected_count"), [(600, 2), (0, 5)])
-async def test_banks_of_a_machine_download_in_turn(tmp_path, monkeypatch, wait_seconds, expected_count):
-    monkeypatch.setattr(versions, "MAX_DOWNLOAD_WAIT_SECONDS", wait_seconds)
-    monkeypatch.setattr(versions, "count_cores", lambda: 2)
-    attempts, acquire_slot, answer = set(), versions.acquire_slot, asyncio.Event()
-
-    def record_attempt(*arguments, **options):
-        attempts.add(asyncio.current_task())
-        return acquire_slot(*arguments, **options)
-
-    monkeypatch.setattr(versions, "acquire_slot", record_attempt)
-    installer = create_installer(tmp_path)
-    installer.run.directory = tmp_path
-    installer.session.fetch_blob = mock.Mock(side_effect=lambda _: answer.wait())
-    downloads = asyncio.gather(*(installer._load_model_blob() for _ in range(5)))
-    await wait_until(lambda: len(attempts) == 5)
-    assert installer.session.fetch_blob.call_count == expected_count
-    answer.set()
-    assert await downloads == 5 * [True]
 
 
 async def test_export_is_announced_again_when_it_gets_its_turn(tmp_path, monkeypatch):

@@ -210,7 +210,7 @@ async def test_computation_waits_for_a_first_export(tmp_path, monkeypatch, endin
 
 
 @pytest.mark.parametrize("ending", ["computation", "assignment"])
-async def test_preparation_waits_for_the_computation_of_another_bank(tmp_path, monkeypatch, ending):
+async def test_preparation_waits_for_the_computation_of_another_run(tmp_path, monkeypatch, ending):
     priority_lock_path.set(tmp_path / "priority.lock")
     monkeypatch.setattr("fallowmere.client.worker.MAX_PREPARATION_DELAY_SECONDS", 10 * TIMEOUT_SECONDS)
     monkeypatch.setattr("fallowmere.client.worker.is_announced", poll := mock.Mock(wraps=is_announced))

@@ -55,10 +55,10 @@ _logger = logging.getLogger(__name__)
 def open_bank_state(node: NodeConfig) -> Iterator[Meter]:
     """Lock the state directory of the bank `node`, open its event log, and yield its meter.
 
-    Its background work yields to its own rounds, unless `priority_lock_path` is that of several banks.
+    Its background work yields to its rounds.
     """
     directory = node.state_directory
-    priority_lock_path.set(priority_lock_path.get() or directory / PRIORITY_LOCK_FILE_NAME)
+    priority_lock_path.set(directory / PRIORITY_LOCK_FILE_NAME)
     try:
         with lock_directory(directory):
             open_event_log(directory)

@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import os
 import threading
-import time
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
@@ -21,7 +20,6 @@ from fallowmere.client.model_store import ModelStore, StoredVersion, VersionReco
 from fallowmere.client.own_model import is_head_replaced, is_head_superseded
 from fallowmere.client.session import Session
 from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, delete_model_blob
-from fallowmere.concurrency import count_cores
 from fallowmere.data.files.interruption import interrupt_on
 from fallowmere.data.files.watcher import take_bank_snapshot
 from fallowmere.data.indexing.index import INDEXED_TABLES
@@ -34,15 +32,13 @@ from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.catalog import Catalog, CatalogVersion
 from fallowmere.training.origin import ModelOrigin
 from fallowmere.training.tensor_files import SAFETENSORS_FILE_NAME
-from fallowmere.work_priority import POLL_SECONDS, Work, acquire_slot, announce_work
+from fallowmere.work_priority import POLL_SECONDS, Work, announce_work
 
 EXPORT_MODULE = "fallowmere.serving.version_export"
 EXPORT_NICENESS = 10
 TABLE_POLL_SECONDS = 2.0
 # An export that takes longer waits for a table or builds an index, and rounds stop waiting for it.
 MAX_PRECEDENCE_SECONDS = 15.0
-# The banks that share `priority_lock_path` download one model for each core at a time, or wait this long.
-MAX_DOWNLOAD_WAIT_SECONDS = 4.0
 _MAX_ERROR_LENGTH = 4000
 
 
@@ -192,13 +188,7 @@ class VersionInstaller:
             blob = await asyncio.to_thread(read_with_digest_file, self.run.directory / MODEL_FILE_NAME)
             if compute_digest(blob) == self.version.model_digest:
                 return blob
-        # An aggregator serves requests in order, so all banks of one machine could be last.
-        deadline = time.monotonic() + MAX_DOWNLOAD_WAIT_SECONDS
-        while True:
-            with acquire_slot(Work.MODEL_DOWNLOAD, count_cores(), timeout_seconds=0) as is_acquired:
-                if is_acquired or time.monotonic() >= deadline:
-                    return await self.session.fetch_blob(self.version.model_digest)
-            await asyncio.sleep(POLL_SECONDS)
+        return await self.session.fetch_blob(self.version.model_digest)
 
     def _switch_current(self, stored: StoredVersion) -> None:
         if self.store.read_current() != stored:

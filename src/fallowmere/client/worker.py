@@ -47,7 +47,7 @@ CANCELLATION_GRACE_SECONDS = 10.0
 _COMPUTATION_POLL_SECONDS = 0.5
 # A computation waits for first exports for at most this share of `rounds.timeout_seconds`.
 MAX_EXPORT_WAIT_SHARE = 1 / 8
-# A preparation waits this long at most for the computations of other runs and banks.
+# A preparation waits this long at most for the computations of other runs.
 MAX_PREPARATION_DELAY_SECONDS = 1.0
 # These only mean that the round goes on without the bank.
 _ROUTINE_REFUSALS = frozenset(
@@ -166,7 +166,6 @@ class Worker:
     async def _prepare_rounds(self, enrollment: Enrollment) -> None:
         """Expand the view's tables and fill the trainer's caches, before a round waits for that."""
         deadline = time.monotonic() + MAX_PREPARATION_DELAY_SECONDS
-        # A prefetch arrives just when the cohort's banks on this machine begin to compute.
         while is_announced(Work.ROUND) and not enrollment.has_open_assignment and time.monotonic() < deadline:  # noqa: ASYNC110
             await asyncio.sleep(POLL_SECONDS)
         if is_announced(Work.FIRST_EXPORT):

@@ -17,7 +17,6 @@ from typing import Self, TypeVar
 import msgspec
 
 from fallowmere.client_imports import limit_client_imports
-from fallowmere.concurrency import count_cores
 from fallowmere.data.files import watcher
 from fallowmere.data.files.interruption import check_interruption, interrupt_on, pause_with
 from fallowmere.data.files.snapshot import TableChangedError
@@ -32,7 +31,6 @@ from fallowmere.memory import trim_heap, tune_client_memory
 from fallowmere.work_priority import (
     RoundPauser,
     Work,
-    acquire_slot,
     announce_work,
     priority_lock_path,
     wait_for_work,
@@ -45,8 +43,8 @@ _MAX_LISTING_SHARE = 0.01
 _POLL_SECONDS = 0.2
 # Pages take at most this share of one core.
 MAX_PAGE_CPU_SHARE = 0.02
-# The longest waits for the builds of other banks that share `priority_lock_path`.
-FIRST_INDEX_WAIT_SECONDS, BACKGROUND_WAIT_SECONDS = 15.0, 300.0
+# A page waits at most this long for a complete index of the bank.
+BACKGROUND_WAIT_SECONDS = 300.0
 # An export needs the complete index, so a build that has not ended after this time stops pausing for rounds.
 COMPLETE_INDEX_PAUSE_SECONDS = 40.0
 
@@ -165,11 +163,7 @@ class BankIndexer:
     def _open_first_index(self) -> BankIndex:
         try:
             # A round that uses an earlier index waits for this call, which must not pause for that round.
-            with (
-                _yield_cores(Work.FIRST_INDEX, FIRST_INDEX_WAIT_SECONDS)
-                if self._index is None
-                else nullcontext()
-            ):
+            with _pause_for_rounds() if self._index is None else nullcontext():
                 return self._loader.use_first_index(self._adopt_index)
         except InputError as error:
             if self._index is None and not any(self._cache_directory.glob("validation.*.cache")):
@@ -290,12 +284,9 @@ class BankIndexer:
 
 
 @contextmanager
-def _yield_cores(work: Work, timeout_seconds: float, pause_seconds: float = math.inf) -> Iterator[None]:
-    """Wait until `work` runs on fewer than all cores, and pause the block's reads during each round."""
-    with (
-        pause_with(RoundPauser(pause_seconds).pause_for_rounds),
-        acquire_slot(work, count_cores(), timeout_seconds, check_interruption),
-    ):
+def _pause_for_rounds(timeout_seconds: float = math.inf) -> Iterator[None]:
+    """Pause the block's reads during each round that begins within `timeout_seconds`."""
+    with pause_with(RoundPauser(timeout_seconds).pause_for_rounds):
         check_interruption()
         yield
         # The next build gets these pages. On a virtual machine, the first use of other ones costs far more.
@@ -325,7 +316,7 @@ def _run_build(
     try:
         with (
             nullcontext() if int(has_pages) else announce_work(Work.COMPLETE_INDEX),
-            _yield_cores(Work.COMPLETE_INDEX, BACKGROUND_WAIT_SECONDS, pause_seconds),
+            _pause_for_rounds(pause_seconds),
         ):
             with limit_client_imports():
                 importlib.import_module("fallowmere.data.indexing.cache_builder")
