@@ -82,6 +82,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A resumed run of 8a9433c went on revealing labels](resumed-run-reveals-labels.md)
 - [Rounding decided the priors of a plain run, and whether a head believed its labels](rounding-flips-fits.md)
 - [The banks' secret factors decided whether a run of 8324d74 grew trees](secret-factors-decide-trees.md)
+- [The server's step overshoots, and the run stays with swapped classes (partly open)](server-step-overshoots.md)
 - [Concurrent merges shared one BLAS thread limit](shared-blas-limit.md)
 - [Errors that sources share were learned as frauds (open before convergence)](shared-errors-learned-as-frauds.md)
 - [Skewed counts were limited like time columns](skewed-counts-taken-for-times.md)
@@ -243,6 +244,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A pause of the seed delayed commits by a further 30 s](paused-seed-waits-for-export.md)
 - [Two planted bugs of the consensus simulation were caught only by chance](planted-bugs-caught-by-chance.md)
 - [A joining replica removed the member of another that had just joined](promoted-member-removed.md)
+- [A reader of a running replica's log took half a record for a record](reader-splits-growing-line.md)
 - [A replica served before it had the archive](replica-serves-before-its-archive.md)
 - [A restarted replica served without a blob whose only holder had just become unreachable](replica-serves-without-retained-blob.md)
 - [The replica set of an older state directory was guessed](replica-set-inferred.md)

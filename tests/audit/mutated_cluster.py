@@ -63,6 +63,10 @@ PLANTED_BUGS = {
         ),
         # The key holders would refuse that seal.
         Mutation("fallowmere.masking.seals:find_cohort_violation", "bank_count < required_count", "False"),
+        # So would the leader, if it judged the round between the seal and the release.
+        Mutation(
+            "fallowmere.masking.abandonment:_find_seal_violation", "len(seal.envelopes) < quorum", "False"
+        ),
     ],
     "meters_forget_charges": [
         Mutation("fallowmere.protocol.window:SlidingWindow._expire", "+ self._window_seconds", "- 3600"),

@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import io
 import os
 import re
 import sqlite3
+from pathlib import Path
 
 import pytest
 
@@ -183,6 +185,25 @@ def test_reader_continues_from_an_offset_and_skips_an_incomplete_line(tmp_path):
     with (tmp_path / "commits.jsonl").open("ab") as file:
         file.write(b'{"format_ver')
     assert read_commits(tmp_path, offset)[0] == records[2:]
+
+
+def test_reader_ignores_the_rest_of_a_line_that_is_written_meanwhile(tmp_path, monkeypatch):
+    records = create_chain(2)
+    first, second = (encode_record(record) + b"\n" for record in records)
+    path, remainders = tmp_path / "commits.jsonl", [second[20:]]
+    path.write_bytes(first + second[:20])
+
+    class GrowingFile(io.FileIO):
+        def readinto(self, buffer):
+            byte_count = super().readinto(buffer)
+            if not byte_count and remainders:
+                with io.FileIO(path, "a") as file:
+                    file.write(remainders.pop())
+            return byte_count
+
+    monkeypatch.setattr(Path, "open", lambda self, _: io.BufferedReader(GrowingFile(self)))
+    assert read_commits(tmp_path) == (records[:1], len(first))
+    assert read_commits(tmp_path, len(first)) == (records[1:], len(first + second))
 
 
 @pytest.mark.parametrize(

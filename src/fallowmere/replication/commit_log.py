@@ -4,7 +4,7 @@ import errno
 import os
 import sys
 from collections.abc import Sequence
-from itertools import islice
+from itertools import islice, takewhile
 from pathlib import Path
 
 from fallowmere.errors import FallowmereError
@@ -31,7 +31,8 @@ def read_commits(state_directory: Path, offset: int = 0) -> tuple[list[CommitRec
     try:
         with (state_directory / COMMIT_FILE_NAME).open("rb") as file:
             file.seek(offset)
-            lines = [line for line in file if line.endswith(b"\n")]
+            # The rest of an incomplete line may be written meanwhile, and would be read as another line.
+            lines = list(takewhile(lambda line: line.endswith(b"\n"), file))
     except FileNotFoundError:
         return [], offset
     return [decode_record(line) for line in lines], offset + sum(map(len, lines))
