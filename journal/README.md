@@ -20,6 +20,7 @@ The authors, and the testers and reviewers that they name, are language models.
 - [Stages, and an evaluation that decides the delivered model](evaluation-stage.md)
 - [The gap to pooled clean labels at real size](real-size-gap.md)
 - [A network for large consortia](large-consortia.md)
+- [Fewer rounds for a large consortium](fewer-rounds.md)
 - [Shared boosted trees](shared-trees.md)
 - [Screening the columns of wide tables](screening.md)
 - [Warm starts that restart or freeze](warm-start-restarts.md)

@@ -16,8 +16,8 @@ The event logs of that run showed that the order of the work cost more than its 
 
 ## Changes
 
-`work_priority.py` orders the work through locks on single bytes of one file. A bank has its own file, and the banks of one fork server on a separate machine share one.
-**Clients that are started one by one on the same machine do not share it.** A lock can be tested without taking it, so an idle process never blocks a round. Every wait is bounded.
+`work_priority.py` orders the work through locks on single bytes of one file. A bank has its own file. In the measurements below, the banks of one machine shared one, which
+[was taken back](#the-shared-file-was-taken-back). A lock can be tested without taking it, so an idle process never blocks a round. Every wait is bounded.
 
 The local runs have ten real-size banks on two Xeon cores, and six servers on two others. The machine was loaded.
 
@@ -64,6 +64,12 @@ It now waits for 300 s. And the exports' precedence expired after 15 s, after wh
 They do not make that machine faster. A first index cost it 2.1 CPU s instead of 0.7. From 33 to 98 s its clients' rounds took 57 of 130 CPU seconds, and the builds the rest.
 With all indexes, its eleven exports would still take an estimated 19 s. Late builds at normal priority would have won an estimated 9 CPU s, and slowed the rounds at a tenth of the machines.
 Declining rounds until the indexes are complete would suffice, but could cost an overloaded consortium its quorum. Neither was built.
+
+## The shared file was taken back
+
+Only the benchmark's banks shared a lock file, so no user would have got that gain. With it (5e86850), version 1 reached 99% of the banks after 94.5 s. Without it (6752bcf) that took 98.5 s,
+on the same machines and data, in one run each. Round 3 came at 9.9 and 11.4 s. The sharing and the turns for builds and downloads were then removed. A bank still orders its own work.
+A lock for all clients of one user would give the gain back, but a real bank has a machine to itself.
 
 ## What did not help, or was not built
 

@@ -189,3 +189,72 @@ The launch and the exports take 30 s on saturated cores, with [flat profiles](ba
 
 The fixes since 31eff155 widened the masked words and changed the model's counts. Where does the time of 915eace go, and is its model still useful? One run on the reference network
 answers that. A second cluster then times the speed work against 915eace alternately, on three seeds and under more load. One machine holds neither the tables nor the links.
+
+## Before and after the second speed work: 915eace and 6752bcf
+
+**Version 1 took 98.5, 101.8 and 99.2 s on seeds 0 to 2, against 148.5, 155.1 and 146.7 s.** Each seed ran with the old code and then with the new one, on one set of machines; the new run of seed 0 came last.
+The banks' machines have only the product's dependencies. The limit counts 0.26 s and the median bank's computation for each round, 8 s for the start and 16 s for the exports.
+
+| | 915eace | 6752bcf |
+| --- | --- | --- |
+| Version 1 on seed 0, and its limit, s | 148.5; 76 | 98.5; 63 |
+| Version 2 on seed 0, and its limit, s | 404, on other machines; 192 | 260; 145 |
+| The whole job over its limit | 2.1 | 1.8 |
+| AP of version 1 at every fifth bank, seeds 0 to 2 | 0.3092, 0.2148, 0.3289 | 0.3106, 0.2105, 0.3318 |
+| The same at all banks | 0.3054, 0.2056, 0.3303 | 0.3049, 0.2044, 0.3312 |
+| AP of version 2 on seed 0: every fifth bank; all | 0.3122; 0.3087 | 0.3141; 0.3093 |
+| p99 over p50 of a round: first cycle; later rounds | 1.9; 2.2 | 1.3; 2.1 |
+| The longest round of boosting over the median | 10 | 1.2 |
+
+Seed 1 is lower by 0.004 at every fifth bank and by 0.001 at all. It has no references of its own, so whether its version 1 is useful is not known, before or after.
+
+| Phase on seed 0: half of the machines, 90%, last, s | 915eace | 6752bcf | Why the last were last |
+| --- | --- | --- | --- |
+| Processes started | 2.5, 3.2, 4.9 | 2.7, 3.5, 6.7 | More work: 11 banks |
+| First index | 8.1, 11.8, 14.7 | 7.7, 10.1, 15.5 | The same |
+| Complete index | 30.9, 49.3, 69.4 | 35.2, 48.4, 66.4 | The same |
+| Version 1 committed | 132.8 | 87.4 | Waiting for each round's last bank |
+| Version 1 installed | 142.4, 146.7, 154.0 | 95.4, 98.0, 100.6 | More work: 11 banks |
+| Version 2 installed | 401.7, 403.7, 405.8 | 257.7, 259.3, 262.9 | The same |
+
+| New code, up to the 90% | Computing | Taken by the host | Disk busy | Sending, Mbit/s | Waiting |
+| --- | --- | --- | --- | --- | --- |
+| Banks' machines, until round 3 | 87% | 4% | 9% | 1 | 9% |
+| Banks' machines, first cycle | 60%; before 47% | 3% | 3% | 5 | 38%, for their turn and the commit |
+| Banks' machines, last exports | 82% | 3% | 3% | 0 | 15% |
+| Leader, first cycle | 31% | 1% | 2% | 77 | 68%, for uploads |
+| Aggregators, first cycle | 16% to 20% | 0%, 6% and 46% | 0% | 150 to 279 | 38% to 81% |
+
+| Step of a round of the first cycle, p50 and p99, ms | 915eace | 6752bcf | Entry |
+| --- | --- | --- | --- |
+| Grant and view arrive | 130, 398 | 88, 296 | [Delivery](round-delivery.md) |
+| Computation | 245, 572 | 221, 433 | [Computation](bank-computation.md) |
+| From the grants to the seal | 774, 1,777 | 677, 860 | Both |
+| Check the uploads, store the seal | 54, 76 | 56, 86 | |
+| Release the masks | 53, 147 | 40, 48 | [The servers' sequence](commit-sequence.md) |
+| Merge | 70, 230 | 72, 192 | The same |
+| Store and commit | 125, 171 | 87, 124 | The same |
+| Whole round | 1,108, 2,071 | 936, 1,238 | |
+
+Of the 50 s, [21 fewer rounds](fewer-rounds.md) gave about 24, shorter rounds 18, [the start 3 and the exports 5](start-and-export.md). That split is a count from these two runs. The entries have each change's gain by itself,
+mostly from one machine or virtual time. [The later stages](stage-tails.md) only shorten version 2. A round's last payload was last because of its upload (37%), background work (25%), its view (18%), a slow machine (10%) or shared cores (9%).
+The aggregator that lost 46% of its CPU time and the clocks' drift inflate the uploads' share.
+
+### At the limits
+
+| Run | Result | What stands in the way |
+| --- | --- | --- |
+| 1,000 banks, 20 local steps, 30% killed in each round | Version 1 committed after 127 s, or 1.45 times the main job. Rounds take 1.34 s. The run was stopped 13 s later, before all exports. | The banks' machines computed for 89% of the time. A further local step costs 12 ms, and a restarted bank prepares its rows again. |
+| 1,000 uploads in each round | 3.0 to 3.8 s in rounds 4 to 9, median 3.3. The leader's part after the seal is 0.4 s. | Seventeen banks share two vCPUs. The median computation takes 0.8 s, and the last one 1.4 to 2.4 s. |
+| The leader is killed in the further cycle | 2.6 and 2.4 s; 3.8 s in an earlier run with an overloaded successor | etcd's election |
+| Four runs at once, for 105 s | Rounds of 2.8 to 3.0 s each, and up to 10 s. After 82 s the busiest bank had used 37% of its budget, and 176 uploads had been refused for another base state. One aggregator served 12 of the 600 banks. | Not examined. The runs did not reach the end of the budget. |
+| 600 banks on one machine | 257 to 295 s, against 191 to 221 s for bf1bf5d | 7,200 to 8,100 CPU seconds on 32 cores are 225 to 254 s. Smaller banks still need 100 steps. |
+| The round after version 1 | 5.3 to 6.4 s, six times the median | It waits for the exports, [on purpose](start-and-export.md). |
+
+The audit held in the three main runs and in the three under more load. Five replicas, 1,000 columns and slow links were not run.
+
+**What stands in the way of 90 s.** Eighty steps take 76 s, and [70 lost quality](fewer-rounds.md). A round's last bank computes for 0.31 s in [29,000 small calls](bank-computation.md), and three round trips and a merge follow.
+The start and the exports take 22 s on saturated cores.
+
+**What went wrong.** Three errors in my scripts wasted about 35 of the 192 core-hours: two ended the servers at once, and one packed the old code. A first run of the new code was spoiled by uneven launches and an early kill of the leader.
+I had planned on rounds of 0.75 s. The kernels' gain was a sixth, not the half that I had hoped for.
