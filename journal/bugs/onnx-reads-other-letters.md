@@ -14,3 +14,5 @@ Only texts with such a character take this path. ONNX Runtime 1.18.0 gives the s
 **Open.** Time zones and exponents need arithmetic on text. Scripts outside the tables' ranges, such as decomposed Hangul, and accents in an unusual order stay as they are.
 
 **Test.** `test_letters_outside_ascii_get_the_hashes_of_training`.
+
+**The fix was reverted, so this bug is open.** With that graph, `check_model` of onnx 1.17, the lowest supported version, crashed the process. The cause was not examined.
