@@ -1,8 +1,7 @@
-"""Keeps a parallel test run within the machine's cores, and its load from acting as a fault."""
+"""Keeps a parallel test run within the machine's cores."""
 
 import os
 from collections import Counter
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -43,30 +42,3 @@ def pytest_sessionstart():
     import pyarrow as pa
 
     pa.set_cpu_count(count_cores())
-
-
-@contextmanager
-def lengthen_timeouts():
-    directory = str(Path(__file__).parent / "support" / "long_timeouts")
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", directory, prepend=os.pathsep)
-        # `simulate` passes `sys.path` to its children.
-        patch.syspath_prepend(directory)
-        yield
-
-
-@pytest.fixture
-def long_timeouts():
-    """Give the processes that the test starts five times the timeouts with which they detect a failure.
-
-    For tests whose assertions hold only if no node fails except by the test's own faults.
-    """
-    with lengthen_timeouts():
-        yield
-
-
-@pytest.fixture(scope="module")
-def module_long_timeouts():
-    """The same as `long_timeouts`, for processes that the tests of a module share."""
-    with lengthen_timeouts():
-        yield

@@ -6,7 +6,6 @@ import signal
 import socket
 
 import msgspec
-import pytest
 from aiohttp import WSMsgType
 
 from fallowmere.client.channel import UPLINK_TIMEOUT_SECONDS
@@ -58,7 +57,6 @@ async def test_new_connection_learns_of_an_assignment_that_its_bank_has_not_answ
     assert await fetch_lost_grant_bytes() >= byte_count
 
 
-@pytest.mark.usefixtures("long_timeouts")
 async def test_bank_keeps_an_uplink_on_which_one_frame_outlasts_the_uplink_timeout(deployment, stack):
     training = TrainingSettings(algorithm="noop", model="full")
     (proxy,) = await deployment.start_run(

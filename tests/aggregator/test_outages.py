@@ -5,8 +5,6 @@ import signal
 import socket
 from pathlib import Path
 
-import pytest
-
 from tests.support.bundles import HOST
 from tests.support.proxied_deployment import BANKS, FAULTS
 
@@ -20,7 +18,6 @@ def count_connections(port):
     return len({row[2] for row in rows if row[1] == address and row[3] == "01"})
 
 
-@pytest.mark.usefixtures("long_timeouts")
 async def test_banks_open_no_connection_without_a_leader_and_move_to_where_it_returns(deployment, stack):
     (proxy,) = await deployment.start_run(
         stack, [("leaf", "coordinator-0")], [*deployment.server_roles, *BANKS]

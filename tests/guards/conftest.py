@@ -25,7 +25,7 @@ def unused_banks(aggregation):
 
 
 @pytest.fixture(scope="module")
-def consortium(tmp_path_factory, aggregation, unused_banks, module_long_timeouts):
+def consortium(tmp_path_factory, aggregation, unused_banks):
     async def start_consortium(deployment):
         await deployment.provision(
             banks=BANKS,

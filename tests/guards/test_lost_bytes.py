@@ -20,7 +20,7 @@ BANKS = ("bank-a", "bank-b")
 
 
 @pytest.fixture
-async def consortium(tmp_path, long_timeouts):
+async def consortium(tmp_path):
     """The quorum needs both banks, and a grant expires after 5 s."""
     with Deployment(tmp_path, coordinator_count=1) as deployment:
         await deployment.provision(

@@ -44,7 +44,7 @@ def start_bank(deployment, bank):
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
-async def deployment(tmp_path_factory, module_long_timeouts):
+async def deployment(tmp_path_factory):
     directory = tmp_path_factory.mktemp("live")
     data_directory = directory / "data"
     await run_command("generate", data_directory, "--banks", 2, "--trusted-rows", 10_000)

@@ -113,7 +113,7 @@ def data_directory(tmp_path_factory):
 
 
 @pytest.fixture
-async def cluster(tmp_path, data_directory, long_timeouts):
+async def cluster(tmp_path, data_directory):
     with Cluster(tmp_path, data_directory) as cluster:
         await cluster.provision(
             banks=cluster.banks,
