@@ -8,8 +8,8 @@ from tests.serving.test_onnx_text import list_canonical_texts, run_text_rules
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 @pytest.mark.parametrize(
     "text",
-    ["CAF\u00c9", "cafe\u0301", "2024-03-01T12:45:00+02:00", "4.451e+3"],
-    ids=["non_ascii_case", "combining_accent", "time_zone", "exponent"],
+    ["2024-03-01T12:45:00+02:00", "4.451e+3"],
+    ids=["time_zone", "exponent"],
 )
 def test_onnx_graph_reads_raw_text_as_the_category_of_training(text):
     assert run_text_rules([text]) == list_canonical_texts([text])

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import unicodedata
 
 import numpy as np
 import onnxruntime
@@ -14,7 +15,7 @@ from fallowmere.data.formats.columns import encode_categories
 from fallowmere.serving.export import export_model
 from fallowmere.serving.export_scorer import load_scorer
 from fallowmere.serving.memory_tables import read_memory_batches
-from fallowmere.serving.onnx_builder import GraphBuilder
+from fallowmere.serving.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
 from fallowmere.serving.onnx_file import read_onnx_model
 from fallowmere.serving.onnx_inputs import read_onnx_inputs
 from fallowmere.serving.onnx_text import add_canonical_texts
@@ -33,6 +34,7 @@ SPELLINGS = {
     "padded": lambda text: f"{text:<20}",
     "upper case": lambda text: f"  {text.upper()}",
     "other spaces": lambda text: f"\t{text}\u00a0\r\n",
+    "full width": lambda text: "".join(chr(ord(item) + 0xFEE0) if item.isalpha() else item for item in text),
     "NUL": lambda text: f"{text} \0\0",
     "zero fraction": lambda text: f"{text}.00" if text.isdigit() else text,
 }
@@ -93,7 +95,9 @@ def run_text_rules(texts):
     )
     model = helper.make_model(
         helper.make_graph(graph.nodes, "rules", inputs, outputs, graph.constants),
-        opset_imports=[helper.make_opsetid("", 20)],
+        opset_imports=[
+            helper.make_opsetid(*item) for item in (("", 20), (RUNTIME_DOMAIN, 1), (ML_DOMAIN, 2))
+        ],
         ir_version=9,
     )
     session = onnxruntime.InferenceSession(model.SerializeToString())
@@ -128,3 +132,22 @@ def test_rules_agree_with_those_of_training_and_keep_every_canonical_text():
     canonical += list_canonical_texts(["CAFÉ  bar", "1.50", "2024-03-01T10:00:00Z", "10.0.0.0", "1,5"])
     assert run_text_rules(canonical) == canonical
     assert run_text_rules([""]) == [""]
+
+
+def test_letters_outside_ascii_get_the_hashes_of_training():
+    words = ["Café", "Straße", "İstanbul", "\u0131ş\u0131k", "Łódź", "Ærø", "Москва", "ΟΔΟΣ", "Ἀθῆναι"]
+    words += ["Việt", "ﬁn", "ｶﾞｽ", "ガス", "\uff21\uff11", "中国", "é\0a"]
+    words += ["d\u2019or", "a\u2013b", "a\u3000 b", "\ufeffa", "a \u200b b", "x\u0301", "\u2003"]
+    texts = [
+        unicodedata.normalize(form, convert(f"{first} {second}"))
+        for first in words
+        for second in words
+        for form in ("NFC", "NFD")
+        for convert in (str, str.upper)
+    ]
+    canonical = list_canonical_texts(texts)
+    actual, expected = (
+        [text.encode().lower() for text in items] for items in (run_text_rules(texts), canonical)
+    )
+    assert actual == expected
+    assert run_text_rules(canonical) == canonical

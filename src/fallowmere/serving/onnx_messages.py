@@ -58,12 +58,14 @@ def create_node(
     domain: str = "",
     **attributes: Any,
 ) -> Any:
-    """Return a `NodeProto`. An attribute is an integer, a list of them, a text or a `GraphProto`."""
+    """Return a `NodeProto`. An attribute is an integer, a text, a list of either or a `GraphProto`."""
     node = NodeProto(op_type=operator, input=inputs, output=outputs, name=name or None, domain=domain or None)
     kinds = _messages.AttributeProto
     for key, value in sorted(attributes.items()):
         if isinstance(value, int):
             node.attribute.add(name=key, type=kinds.INT, i=value)
+        elif isinstance(value, list) and value and isinstance(value[0], str):
+            node.attribute.add(name=key, type=kinds.STRINGS, strings=[text.encode() for text in value])
         elif isinstance(value, list):
             node.attribute.add(name=key, type=kinds.INTS, ints=value)
         elif isinstance(value, str):

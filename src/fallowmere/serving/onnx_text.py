@@ -4,11 +4,13 @@ They leave a canonical text as it is, so the inputs of `read_onnx_inputs`, which
 """
 
 import re
+from collections.abc import Callable
 
 import numpy as np
 
 from fallowmere.data.values.categories import NULL_TEXTS
 from fallowmere.serving.onnx_builder import GraphBuilder
+from fallowmere.serving.onnx_characters import add_unified_characters, create_replaced_pattern
 from fallowmere.serving.onnx_messages import (
     TensorProto,
     create_graph,
@@ -27,21 +29,37 @@ _SPACED = rf"(?s: .*|.* |.*(  |[{_OTHER_SPACES}]).*)"
 
 
 def add_canonical_texts(graph: GraphBuilder, texts: str) -> str:
-    """Return `texts` without padding, repeated spaces, a zero fraction or a midnight, and "" for a null."""
-    # With this last entry, no tensor below is empty.
-    flat = graph.add_node("Concat", graph.add_node("Reshape", texts, [-1]), _add_text(graph, [" x"]), axis=0)
+    """Return `texts` without padding, repeated spaces, a zero fraction or a midnight, and "" for a null.
+
+    Their characters are those of `unify_spelling`, except that A-Z keep their case.
+    """
+    # With this last entry, which both rules select, no tensor below is empty.
+    last = _add_text(graph, [" \u00c9"])
+    flat = graph.add_node("Concat", graph.add_node("Reshape", texts, [-1]), last, axis=0)
     pattern = "|".join((_SPACED, _NUL_PADDED, _NULL_TEXT, _WHOLE_NUMBER, _MIDNIGHT))
-    is_irregular = graph.add_node("RegexFullMatch", flat, pattern=pattern)
-    indices = graph.add_node("Reshape", graph.add_node("NonZero", is_irregular), [-1])
-    values = _add_prefix(graph, graph.add_node("Gather", flat, indices), _NUL_PADDED, "\0")
+    flat = _add_replacements(graph, flat, create_replaced_pattern(), add_unified_characters)
+    flat = graph.add_node("Slice", _add_replacements(graph, flat, pattern, _add_trimmed_texts), [0], [-1])
+    return graph.add_node("Reshape", flat, graph.add_node("Shape", texts))
+
+
+def _add_replacements(
+    graph: GraphBuilder, texts: str, pattern: str, add_rule: Callable[[GraphBuilder, str], str]
+) -> str:
+    """Return `texts`, with the result of `add_rule` for those that match `pattern`."""
+    is_selected = graph.add_node("RegexFullMatch", texts, pattern=pattern)
+    indices = graph.add_node("Reshape", graph.add_node("NonZero", is_selected), [-1])
+    values = add_rule(graph, graph.add_node("Gather", texts, indices))
+    return graph.add_node("ScatterElements", texts, indices, values)
+
+
+def _add_trimmed_texts(graph: GraphBuilder, texts: str) -> str:
+    values = _add_prefix(graph, texts, _NUL_PADDED, "\0")
     for space in _OTHER_SPACES:
         values = _add_rejoined(graph, values, delimiter=space)
     values = _add_rejoined(graph, values)
     values = _add_prefix(graph, _add_prefix(graph, values, _WHOLE_NUMBER, "."), _MIDNIGHT, " ")
     is_null = graph.add_node("RegexFullMatch", values, pattern=_NULL_TEXT)
-    values = graph.add_node("Where", is_null, _add_text(graph, ""), values)
-    flat = graph.add_node("Slice", graph.add_node("ScatterElements", flat, indices, values), [0], [-1])
-    return graph.add_node("Reshape", flat, graph.add_node("Shape", texts))
+    return graph.add_node("Where", is_null, _add_text(graph, ""), values)
 
 
 def _add_text(graph: GraphBuilder, text: str | list[str]) -> str:
