@@ -14,6 +14,17 @@ from typing import BinaryIO
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.hashing import Buffer
 
+FileSignature = tuple[int, ...] | None
+
+
+def read_file_signature(path: Path) -> FileSignature:
+    """Return the metadata that each write or replacement of `path` changes, or None if it is absent."""
+    try:
+        status = path.stat()
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
 
 def sync_directory(directory: Path) -> None:
     """Make the creations, renames and deletions in `directory` durable."""

@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import sys
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -11,6 +12,7 @@ import pytest
 from pyarrow import csv
 
 from fallowmere.api import InputError, load_scorer
+from fallowmere.client.model_store import read_version
 from fallowmere.client.storage import read_progress
 from fallowmere.events import read_events
 from fallowmere.protocol.settings import RoundSettings
@@ -155,6 +157,23 @@ async def test_head_is_fitted_again_when_a_paused_writer_completes_the_table(tmp
         np.testing.assert_array_equal(
             load_scorer(tmp_path / "export").score_rows(ROWS).scores, refitted.scores
         )
+
+
+async def test_running_client_replaces_a_damaged_or_deleted_file_of_current(tmp_path):
+    async with start_following(tmp_path, ("bank-a",)) as deployment:
+        await deployment.wait_for_version(1)
+        directory = Path((await deployment.read_bank_status("bank-a"))["models"][0]["path"])
+        expected = deployment.score_rows("bank-a").scores
+        (directory / "model.onnx").unlink()
+        await deployment.wait_until((directory / "model.onnx").exists)
+        (directory / "model.safetensors").write_bytes(b"damaged")
+        await deployment.wait_until(lambda: read_version(directory).is_intact())
+        np.testing.assert_array_equal(deployment.score_rows("bank-a").scores, expected)
+
+        await deployment.stop_process("bank-a")
+        assert (await deployment.read_bank_status("bank-a"))["models"][0]["installed"] == 1
+        (directory / "model.safetensors").write_bytes(b"damaged")
+        assert (await deployment.read_bank_status("bank-a"))["models"][0]["installed"] is None
 
 
 async def test_each_version_has_the_threshold_for_the_banks_alert_rate(tmp_path):

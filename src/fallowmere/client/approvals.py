@@ -1,7 +1,6 @@
 """The policy that applies to a run at a bank: `[approval]` in `node.toml`, and `approvals.toml`."""
 
 import logging
-from contextlib import suppress
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 from fallowmere.client.bundle_spec import is_committed_as_masked
 from fallowmere.config import NODE_FILE_NAME, NodeConfig, NodeSettings
 from fallowmere.errors import InputError
-from fallowmere.files import wait_for_lock, write_atomically
+from fallowmere.files import FileSignature, read_file_signature, wait_for_lock, write_atomically
 from fallowmere.runs.approval import (
     DEFAULT_MIN_BANK_COUNT,
     ApprovalPolicy,
@@ -141,13 +140,9 @@ class ApprovalWatcher:
             raise InputError(_INVALID_FILE_OBJECTION)
         return approvals.get_policy(spec.id, spec.name)
 
-    def _read_signature(self) -> list[object]:
-        signature: list[object] = []
-        for path in (self._node.bundle_directory / NODE_FILE_NAME, get_approvals_path(self._node)):
-            with suppress(OSError):
-                status = path.stat()
-                signature.append((path, status.st_ino, status.st_size, status.st_ctime_ns))
-        return signature
+    def _read_signature(self) -> list[FileSignature]:
+        paths = self._node.bundle_directory / NODE_FILE_NAME, get_approvals_path(self._node)
+        return list(map(read_file_signature, paths))
 
 
 def get_approvals_path(node: NodeConfig) -> Path:

@@ -39,7 +39,7 @@ class BankModelStatus(Struct, frozen=True, kw_only=True):
 
     Attributes:
         current: The number of the version that the consortium has made current.
-        installed: The number of the version at `path`, if there is one.
+        installed: The number of the version at `path`, if its files are intact.
         run: The run of the version `current`.
         objections: What that version needs and the bank has not approved.
         failure: Why its export has failed.
@@ -116,7 +116,7 @@ def _read_model_status(
     return BankModelStatus(
         name=model.name,
         current=model.current,
-        installed=installed.record.number if installed else None,
+        installed=installed.record.number if installed and installed.is_intact() else None,
         path=str(store.current_path),
         run=version.run,
         objections=approvals.list_objections(run.spec, is_scoring_only=True) if run else [],

@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from fallowmere.checked_files import add_json_digest, read_checked_json
 from fallowmere.errors import InputError
-from fallowmere.files import sync_directory, write_atomically
+from fallowmere.files import FileSignature, read_file_signature, sync_directory, write_atomically
 from fallowmere.hashing import compute_digest
 
 CURRENT_LINK_NAME = "current"
@@ -63,6 +63,10 @@ class StoredVersion(NamedTuple):
             return all(_hash_file(self.directory / name) == item for name, item in self.record.files.items())
         except OSError:
             return False
+
+    def read_file_signatures(self) -> list[FileSignature]:
+        """Return what a write, replacement or deletion of one of the files changes."""
+        return [read_file_signature(self.directory / name) for name in self.record.files]
 
 
 def read_version(directory: Path) -> StoredVersion | None:

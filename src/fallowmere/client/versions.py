@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import logging
 import os
 import threading
 from collections.abc import AsyncIterator
@@ -25,6 +26,7 @@ from fallowmere.data.files.watcher import take_bank_snapshot
 from fallowmere.data.indexing.index import INDEXED_TABLES
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
+from fallowmere.files import FileSignature
 from fallowmere.hashing import Buffer, compute_digest
 from fallowmere.memory import create_memory_file
 from fallowmere.protocol import participant
@@ -40,6 +42,8 @@ TABLE_POLL_SECONDS = 2.0
 # An export that takes longer waits for a table or builds an index, and rounds stop waiting for it.
 MAX_PRECEDENCE_SECONDS = 15.0
 _MAX_ERROR_LENGTH = 4000
+
+_logger = logging.getLogger(__name__)
 
 
 class ExportRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -137,7 +141,7 @@ class VersionInstaller:
             delete_model_blob(run.directory)
 
     async def watch_export(self) -> None:
-        """Return if `current` is lost. Export again if the head turns out to be of the start of a table.
+        """Return if `current` is lost or damaged. Export again if its head is of the start of a table.
 
         A version that a rollback has restored keeps its head.
         """
@@ -148,9 +152,15 @@ class VersionInstaller:
         )
         is_latest = not any(is_later_version(record, self.version.number, catalog) for record in records)
         signatures: list[str] = []
+        verified_files: list[FileSignature] = []
         unchanged_count = 0
         while (current := self.store.read_current()) and current.record.is_version(self._create_record()):
             await asyncio.sleep(TABLE_POLL_SECONDS)
+            if (files := current.read_file_signatures()) != verified_files:
+                if not await asyncio.to_thread(current.is_intact):
+                    _logger.warning("%r is damaged, and is exported again", str(current.directory))
+                    return
+                verified_files = files
             if not is_latest:
                 continue
             earlier, signatures = signatures, await asyncio.to_thread(_list_signatures, data_directory)

@@ -18,6 +18,7 @@ from fallowmere.client.model_store import read_version
 from fallowmere.data.formats.columns import get_output_column
 from fallowmere.data.rows import Records, create_record_dtype
 from fallowmere.errors import InputError
+from fallowmere.files import FileSignature, read_file_signature
 from fallowmere.serving.export import Export, find_export_file, read_export
 from fallowmere.serving.memory_tables import convert_stream, list_names, read_feature, read_memory_batches
 from fallowmere.serving.reasons import ColumnReader, Reason, match_own_names
@@ -26,8 +27,6 @@ from fallowmere.serving.small_tables import SmallTableEncoder
 
 # Reading a damaged export at every call would take a hundred times as long as scoring a row.
 DAMAGED_RETRY_SECONDS = 5.0
-
-_Signature = tuple[int, ...] | None
 
 _logger = logging.getLogger(__name__)
 
@@ -77,11 +76,11 @@ class _LoadedExport(NamedTuple):
     scorer: Scorer
     version: str
     encoder: SmallTableEncoder | None
-    signature: _Signature
+    signature: FileSignature
 
 
 class _LoadFailure(NamedTuple):
-    signature: _Signature
+    signature: FileSignature
     message: str
     retry_time: float
 
@@ -128,11 +127,11 @@ class ExportScorer:
 
     def _follow_export(self) -> None:
         """Load a changed file. While it is unusable, the previous model stays in use."""
-        if _read_signature(self._path) == self._loaded.signature:
+        if read_file_signature(self._path) == self._loaded.signature:
             return
         # Without the lock, a slow load of one version could replace a later one.
         with self._load_lock:
-            signature, failure = _read_signature(self._path), self._failure
+            signature, failure = read_file_signature(self._path), self._failure
             if signature == self._loaded.signature or (
                 signature == failure.signature and time.monotonic() < failure.retry_time
             ):
@@ -151,7 +150,7 @@ class ExportScorer:
     def _load_export(self) -> _LoadedExport:
         # `current` may be switched between these reads.
         path = self._path.resolve()
-        signature, export, stored = _read_signature(path), read_export(path), read_version(path.parent)
+        signature, export, stored = read_file_signature(path), read_export(path), read_version(path.parent)
         if export.bank is None:
             _logger.warning("%r has the uncalibrated shared head; export a bank's model", str(self._path))
         scorer, schema, scaling = Scorer(export.model), export.model.header.schema, export.model.scaling
@@ -161,14 +160,6 @@ class ExportScorer:
         encoder = None if is_version_one else SmallTableEncoder(schema)
         version = stored.record.label if stored else export.digest
         return _LoadedExport(export, scorer, version, encoder, signature)
-
-
-def _read_signature(path: Path) -> _Signature:
-    try:
-        status = path.stat()
-    except OSError:
-        return None
-    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def load_scorer(model_path: str | os.PathLike[str]) -> ExportScorer:
