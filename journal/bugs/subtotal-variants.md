@@ -28,7 +28,10 @@ One sum was rejected on paper: a repayment is such a sum, and I estimate that a 
 The independent tester (a model) then had 18 of 18 valid tables refused: they were sorted by card, and each holder repaid the balance in full. The rule now
 skips files with the declared id, and `check_totals = false` lets a bank turn off all guesses about totals.
 
-**Limits.** A single total with an unknown label is read as a transaction if it has no blank cell (an expected failure), or too few terms.
+**A single total without a blank.** It is refused if it is the file's last row. The estimate above counts every row of a file, and the last one is
+almost never such a sum by chance. One card's statement that ends with a repayment of all its purchases is now refused too, unless it has ids or the declaration.
+
+**Limits.** A single total with an unknown label and no blank cell is read as a transaction if it is not the last row, or has too few terms. `test_single_repayment_of_all_purchases_is_read` has a valid table of that shape.
 
 **Cost.** Every read of a CSV file parses its numeric columns once more. Encoding 500,000 rows with 12 of them took
 2.2, 3.3 and 3.2 s of CPU time instead of 2.1, 1.3 and 1.5 s, on a loaded machine.

@@ -68,7 +68,9 @@ def test_subtotal_without_a_blank_is_refused(tmp_path, monkeypatch, label, block
         count_rows(tmp_path, create_report(f"0,{{}},0,{label},{{}}", (40, 30)))
 
 
-def test_single_repayment_of_all_purchases_is_read(tmp_path):
+@pytest.mark.parametrize("block_size", [*range(60, 130, 10), csv_files.BLOCK_BYTES])
+def test_single_repayment_of_all_purchases_is_read(tmp_path, monkeypatch, block_size):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", block_size)
     lines = create_report("0,{},2,Repayment,{}", (40, 30))[:-1]
     assert count_rows(tmp_path, lines) == 71
 
@@ -83,8 +85,9 @@ def test_repayments_are_read_with_ids_or_a_declaration(tmp_path):
     assert count_rows(tmp_path, ["Subtotal,5,,,", *lines, "Total,7,,,"]) == 74
 
 
-@pytest.mark.xfail(strict=True, reason="it is like a repayment")
-def test_single_total_without_a_blank_or_a_known_word_is_refused(tmp_path):
+@pytest.mark.parametrize("block_size", [100, csv_files.BLOCK_BYTES])
+def test_single_total_without_a_blank_or_a_known_word_is_refused(tmp_path, monkeypatch, block_size):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", block_size)
     with pytest.raises(InputError, match="row 42: this is a totals row"):
         count_rows(tmp_path, create_report("0,{},0,Razem,{}", (40,)))
 

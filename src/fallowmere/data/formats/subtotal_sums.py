@@ -2,7 +2,8 @@
 
 The subtotals of a report are blank in the same columns, and each is the sum of the rows since the previous
 one, or of those up to the next one. A transaction can be such a sum by chance, but most rows with its blank
-columns then are not. Without a blank or a label, it takes two sums (journal/bugs/subtotal-variants.md).
+columns then are not. Without a blank or a label, it takes two sums, or one in the last row
+(journal/bugs/subtotal-variants.md).
 """
 
 import re
@@ -93,14 +94,16 @@ class SubtotalSearch:
         self._blank_counts: NDArray[np.intp] | None = np.array(state.blank_counts) if state else None
         self._series: dict[tuple[bytes, bool], _Series] = {}
         self._certain_row_numbers: list[int] = []
-        # The first sum without a blank cell or a label. Only a second sum shows that it is a subtotal.
+        # The first sum without a blank cell or a label. Before the last row, it may be a repayment.
         self._filled_series: _Series | None = None
+        self._final_row_numbers: list[int] = []
 
     @np.errstate(over="ignore", invalid="ignore")
     def add_rows(self, cells: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
         """Add the next rows of the file."""
         is_blank = np.array([_find_blanks(column) for column in cells.columns])
         values = np.array([self._parse_column(cells[index], name) for index, name in self._names.items()])
+        self._final_row_numbers = []
         # After the first rows, no value is near the sum of all earlier ones, and every series is refuted.
         if (
             self._blank_counts is not None
@@ -127,6 +130,8 @@ class SubtotalSearch:
                 self._certain_row_numbers.append(series.row_number)
             elif series.find_certain_columns().any() and not (self._has_ids or is_blank[:, index].any()):
                 self._filled_series = self._filled_series or series
+                if index == len(cells) - 1:
+                    self._final_row_numbers = [series.row_number]
         if filled := self._filled_series:
             is_later = row_numbers > filled.row_number
             if filled.has_next_sum(values[:, is_later], totals[..., :-1][..., is_later]):
@@ -144,7 +149,7 @@ class SubtotalSearch:
     @np.errstate(over="ignore", invalid="ignore")
     def find_row_number(self) -> int | None:
         """Return the number of the first subtotal. Call it once, after the last rows."""
-        row_numbers = self._certain_row_numbers.copy()
+        row_numbers = [*self._certain_row_numbers, *self._final_row_numbers]
         for (pattern, _), series in self._series.items():
             assert self._blank_counts is not None
             is_blank = np.frombuffer(pattern, bool)
