@@ -16,6 +16,8 @@ from fallowmere.config import (
 from fallowmere.errors import InputError
 from fallowmere.protocol.settings import BudgetSettings, RetentionSettings, RoundSettings
 from fallowmere.provisioning.provision import get_bundle_directory, provision
+from fallowmere.runs.spec import RunName
+from fallowmere.struct_fields import convert_argument
 from fallowmere.toml_files import encode_toml
 from fallowmere.training.settings import TrainingSettings
 from tests.support.bundles import create_run
@@ -158,3 +160,10 @@ def test_huge_file_is_refused_without_being_parsed(tmp_path):
     (path := tmp_path / "run.toml").write_bytes(b"[" * (8 << 20) + b"[")
     with pytest.raises(InputError, match="the limit for a TOML file is 8388608"):
         load_run(path)
+
+
+@pytest.mark.parametrize("name", ["", "daily model", "-daily", "a" * 64, "daily\n"])
+def test_invalid_run_name_gets_its_rule_in_words(name):
+    with pytest.raises(InputError, match=r"`name` is .*, expected 1 to 63 ASCII letters"):
+        convert_argument(name, RunName, "name")
+    assert convert_argument("daily-2.b_c", RunName, "name") == "daily-2.b_c"

@@ -3,6 +3,7 @@
 import difflib
 import math
 import os
+import re
 from typing import Any, TypeVar
 
 import msgspec
@@ -32,9 +33,17 @@ def convert_fields(struct: msgspec.Struct) -> None:
 
 
 def check_value(value: object, expected: inspect.Type, key_path: str) -> None:
-    """Raise `SettingError` for an unknown key or a non-finite number in `value`, which msgspec accepts."""
+    """Raise `SettingError` for an unknown key or a non-finite number in `value`, which msgspec accepts.
+
+    So does a text that misses its pattern, if that has a description: msgspec would print the pattern.
+    """
     if isinstance(value, float) and not math.isfinite(value):
         raise SettingError(f"`{key_path}` is {value}, expected a finite number")
+    if isinstance(expected, inspect.Metadata) and expected.extra_json_schema:
+        pattern = getattr(expected.type, "pattern", "")
+        if isinstance(value, str) and not re.search(pattern, value):
+            description = expected.extra_json_schema["description"]
+            raise SettingError(f"`{key_path}` is {value!r}, expected {description}")
     if isinstance(value, list) and isinstance(expected, inspect.CollectionType):
         for index, item in enumerate(value):
             check_value(item, expected.item_type, f"{key_path}[{index}]")

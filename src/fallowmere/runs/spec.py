@@ -24,7 +24,13 @@ MAX_SPEC_BYTES = 1 << 20
 
 RunId = Annotated[str, Meta(pattern=rf"\A[0-9a-f]{{{RUN_ID_LENGTH}}}\Z")]
 # It becomes the name of a directory at each bank.
-RunName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+RunName = Annotated[
+    str,
+    Meta(
+        pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z",
+        description="1 to 63 ASCII letters, digits, '_', '.' or '-', beginning with a letter or a digit",
+    ),
+]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 KeyFingerprint = Annotated[int, Meta(ge=0, lt=2**32)]
 
