@@ -249,3 +249,10 @@ def test_stop_event_ends_a_wait_and_a_read(path):
 def test_reader_waits_for_a_writer_that_pauses_with_its_file_closed(path, clock):
     clock.schedule_each(2 * QUIET_SECONDS, partial(append_bytes, path), PARTS)
     assert read_test_table(path.parent) == len(TABLE)
+
+
+@pytest.mark.xfail(strict=True, raises=TableChangedError, reason="`chmod` changes ctime, as `cp -p` does")
+def test_table_stays_complete_if_its_mode_changes_after_the_marker(path, clock):
+    touch_marker(path.with_suffix(".complete"))
+    path.chmod(0o640)
+    assert read_test_table(path.parent) == 10
