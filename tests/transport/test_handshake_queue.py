@@ -133,3 +133,15 @@ async def test_only_servers_get_the_last_descriptors(server, connect, monkeypatc
     await has_started.wait()
     assert started_names == ["coordinator-0"] and pairs["bank-a"][1].fileno() < 0
     task.cancel()
+
+
+async def test_waiting_connection_that_sends_more_than_a_hello_is_closed(server, connect):
+    queue, (client, accepted), (other_client, other) = HandshakeQueue(None), connect(), connect()
+    for sender, connection in ((client, accepted), (other_client, other)):
+        sender.sendall(create_hello(server.get_credentials("bank-a")))
+        queue.add_connection(connection, HOST)
+    client.sendall(bytes(20_000))
+    async with asyncio.timeout(handshake_queue.QUEUE_TIMEOUT_SECONDS / 2):
+        while accepted.fileno() >= 0:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+    assert other.fileno() >= 0

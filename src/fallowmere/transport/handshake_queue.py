@@ -23,6 +23,8 @@ RESERVED_DESCRIPTOR_COUNT = 200
 RESERVED_TIMEOUT_SECONDS = 1.0
 # A ClientHello with a post-quantum key share has less than half of this.
 _MAX_HELLO_BYTES = 4096
+# A waiting connection is closed once it has sent this much. Its receive window would admit 2 MB.
+_MAX_QUEUED_BYTES = 4 * _MAX_HELLO_BYTES
 _TCP_ESTABLISHED = b"\x01"
 # More threads would complete handshakes faster than one event loop serves the joins after them.
 _MAX_THREAD_COUNT = 4
@@ -120,6 +122,8 @@ class HandshakeQueue:
                 continue
             host, timer = self._waiting.pop(connection)
             timer.cancel()
+            asyncio.get_running_loop().remove_reader(connection.fileno())
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
             self._start_handshake(connection, host)
             return
         self._has_hellos.clear()
@@ -143,6 +147,10 @@ class HandshakeQueue:
             self._close_connection(connection)
         else:
             self._other_hellos[connection] = None
+        if connection in self._waiting:
+            # The connection becomes readable again only if its peer leaves, or sends more than a ClientHello.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, _MAX_QUEUED_BYTES)
+            asyncio.get_running_loop().add_reader(connection.fileno(), self._close_connection, connection)
         self._has_hellos.set()
 
     def _close_connection(self, connection: socket.socket) -> None:
