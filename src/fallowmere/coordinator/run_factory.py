@@ -22,6 +22,7 @@ from fallowmere.protocol.records import CommitRecord, RunIdentity
 from fallowmere.protocol.settings import Policy, RetentionSettings, count_rounds
 from fallowmere.replication.leadership import Commit, Leadership
 from fallowmere.replication.replica import Replica
+from fallowmere.runs.budgets import check_histogram_size
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import import_run, record_commit, resolve_parent
 from fallowmere.runs.parents import adapt_parent, inherit_split
@@ -108,7 +109,7 @@ class RunFactory:
         """Return the spec of `request` with its stages, or raise `InputError`, also about its parent."""
         check_spec(request.spec, self._node.run.training.model)
         spec = await asyncio.to_thread(resolve_stages, request.spec)
-        await asyncio.to_thread(self._create_trainer, spec)
+        trainer = await asyncio.to_thread(self._create_trainer, spec)
         resolved = resolve_parent(state, spec, request.parent)[0]
         if request.parent_run and (stream := state.get_run(request.parent_run).stream) is not None:
             parent_round = self._replica.get_head_round(stream)
@@ -117,6 +118,14 @@ class RunFactory:
             schema = await asyncio.to_thread(inherit_split, spec.schema, blob)
             blob = await asyncio.to_thread(adapt_parent, blob, schema)
             await asyncio.to_thread(check_parent_blob, blob, spec.training, schema)
+        else:
+            policy = self.get_policy(spec)
+            await asyncio.to_thread(
+                check_histogram_size,
+                policy,
+                len(spec.schema.numeric),
+                lambda: trainer.create_initial_round(policy.budget_bytes).layout,
+            )
         return spec
 
     async def create_committer(
