@@ -26,6 +26,8 @@ CASES: dict[str, dict[str, Any]] = {
     "groups_of_120": {"has_groups": True, "cohort_size": 120},
     "groups_of_240": {"has_groups": True, "cohort_size": 240},
     "four_runs": {"has_groups": True, "run_count": 4},
+    "slow_links": {"has_groups": True, "aggregator_bytes_per_second": 1.25e6},
+    "four_runs_on_full_links": {"has_groups": True, "run_count": 4, "aggregator_bytes_per_second": 30e6},
     **{fault: {"fault": fault} for fault in SERVER_FAULTS},
 }
 HEADER = [
@@ -38,13 +40,15 @@ HEADER = [
     "never merged",
     "suspensions",
     "slow banks' turns",
+    "far banks' turns",
+    "computed / merged",
 ]
 
 
 def measure_trial(workload: Workload, seed: int) -> list[float]:
     """Return the figures of `HEADER`. With a fault, they are of the rounds from `FAULT_ROUND` on.
 
-    The slow banks' turns are their share of the contributions, divided by their share of the banks.
+    A kind of banks' turns are its share of the contributions, divided by its share of the banks.
     """
     world = ReferenceWorld(workload, seed)
     if violations := world.run_checks(seed, {}).violations:
@@ -54,6 +58,8 @@ def measure_trial(workload: Workload, seed: int) -> list[float]:
     commits = world.history.select_run(FIRST_RUN).commits
     cohorts = [{entry.bank for entry in record.contributions} for _, record in commits]
     slow_share = sum(len(cohort & world.slow_banks) for cohort in cohorts) / sum(map(len, cohorts))
+    far_share = sum(len(cohort & world.far_banks) for cohort in cohorts) / sum(map(len, cohorts))
+    computation_count = sum(item.run == FIRST_RUN for item in world.history.computations.values())
     return [
         *np.quantile(seconds, [0.5, 0.99, 1]),
         (seconds - np.median(seconds)).sum() if workload.fault else 0,
@@ -61,6 +67,8 @@ def measure_trial(workload: Workload, seed: int) -> list[float]:
         workload.bank_count - len(set().union(*cohorts)),
         world.history.coverage["aggregator_suspended"],
         -slow_share / workload.slow_share if workload.slow_share else 0,
+        -far_share * workload.bank_count / len(world.far_banks),
+        computation_count / sum(map(len, cohorts)),
     ]
 
 
@@ -80,7 +88,7 @@ def main(bank_count: int, round_count: int, trial_count: int, cases: tuple[str, 
             for case in cases
         }
         for case, figures in trials.items():
-            # The bank count and the slow banks' turns are negated, so that their maximum is the worst too.
+            # The bank count and the turns are negated, so that their maximum is the worst too.
             rows.append((case, *(f"{abs(value):.3g}" for value in np.max(list(figures), axis=0))))
     print_table(f"Virtual seconds of a round with {bank_count} banks", HEADER, rows)
 

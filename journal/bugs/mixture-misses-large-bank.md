@@ -13,6 +13,6 @@ a bank that was very slow only by the standard of boosting was not awaited, and 
 
 A paused bank keeps getting grants, so that floor alone would cost up to 18 s in each of seven rounds. It therefore does not apply to a bank that has ended no assignment during four of its rounds, or since a round that waited for it.
 
-**Cost.** A bank that is paused just before or during an evaluation delays one round by up to 18 s. A bank that is down in the mixture round still has no part in that decision.
+**Cost.** A bank that is paused just before or during an evaluation delayed one round by up to 18 s, [until aggregators pinged it](paused-bank-delays-evaluation.md). A bank that is down in the mixture round still has no part in that decision.
 
 **Tests.** `test_mixture_round_awaits_a_large_bank_however_short_the_earlier_rounds_were` and `test_evaluation_awaits_a_paused_bank_for_long_at_most_once` in `tests/protocol/test_rounds.py`.

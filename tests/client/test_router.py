@@ -1,13 +1,14 @@
 """A bank's choice among aggregators that only send heartbeats, over real connections."""
 
 import asyncio
+import socket
 from contextlib import AsyncExitStack, closing, suppress
 
 import pytest
-from aiohttp import web
+from aiohttp import ThreadedResolver, WSMsgType, web
 
 from fallowmere.client import router as router_module
-from fallowmere.client.endpoint import ChannelReplacedError
+from fallowmere.client.endpoint import ChannelReplacedError, Endpoint
 from fallowmere.client.meter import Meter
 from fallowmere.client.router import open_router
 from fallowmere.cluster.addresses import PortReservations
@@ -42,7 +43,7 @@ class ScriptedAggregator:
         await self.is_running.wait()
         self.connection_count += 1
         self.transport = request.transport
-        socket = web.WebSocketResponse()
+        socket = self.socket = web.WebSocketResponse(autoping=False)
         await socket.prepare(request)
         with suppress(ConnectionError):
             while await self.is_running.wait():
@@ -213,3 +214,33 @@ async def test_bank_does_not_hedge_an_aggregator_that_reports_a_queue(
         await asyncio.sleep(4 * router_module.HEDGE_SECONDS)
         assert len(used_queues) == expected_count
     await wait_for_aggregator(router, second)
+
+
+async def test_round_trip_is_measured_although_each_name_lookup_outlasts_a_probe(tmp_path, monkeypatch):
+    lookup_ends = asyncio.Semaphore(0)
+
+    async def resolve_slowly(resolver, host, port, family):
+        await lookup_ends.acquire()
+        return [{"host": HOST}]
+
+    monkeypatch.setattr(ThreadedResolver, "resolve", resolve_slowly)
+    provision(create_run(), tmp_path)
+    node = load_node(get_bundle_directory(tmp_path, "bank-a"))
+    with socket.create_server((HOST, 0)) as listener:
+        aggregator = AggregatorConfig(name="east", host="east.invalid", port=listener.getsockname()[1])
+        endpoint = Endpoint(node, aggregator, None, None, None)
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(endpoint.close)
+            await endpoint.measure_round_trip()
+            assert endpoint.round_trip_seconds is None
+            lookup_ends.release()
+            for _ in range(5):
+                await endpoint.measure_round_trip()
+            assert endpoint.round_trip_seconds is not None
+
+
+async def test_bank_answers_a_ping(cluster):
+    router, first, _ = cluster
+    channel = await router.wait_for_channel()
+    await first.socket.ping()
+    assert ((await first.socket.receive()).type, channel.error) == (WSMsgType.PONG, None)

@@ -27,6 +27,7 @@ from fallowmere.protocol.bank_messages import (
     Join,
     Offer,
     Outcome,
+    Prefetch,
     Receipt,
     Refused,
     RefuseRun,
@@ -246,3 +247,18 @@ async def test_restarted_worker_skips_the_notices_for_its_predecessor(bank):
     channel.push(create_catch_up(bank, RECORD), b"model", Finished(run, proof))
     assert await asyncio.wait_for(task, TIMEOUT_SECONDS) == b"model"
     assert channel.requests[3:] == [Decline(run)]
+
+
+async def test_preparation_that_never_returns_frees_the_bank_for_other_runs(bank):
+    run, is_released = bank.run.id, threading.Event()
+    bank.callback(is_released.set)
+    proof = bank.sign_record(RECORD)
+    notices = create_catch_up(bank, RECORD), Prefetch(run, proof), Assignment(run, proof, 1, 0)
+    bank.start_session(channel := ScriptedChannel(bank.charges, *notices))
+    bank.start_task(bank.create_worker(run=store_other_run(bank)).run_rounds())
+    trainer = mock.Mock(prepare_rounds=lambda *_: is_released.wait())
+    worker = bank.create_worker(is_isolated=True, max_shared_seconds=0.05, preparing_trainer=trainer)
+    mocks = {"_update_view": mock.Mock(), "_views": mock.Mock(round=-1)}
+    with mock.patch.multiple(worker, **mocks), pytest.raises(ComputationTimeoutError, match="round 5"):
+        await asyncio.wait_for(worker.run_rounds(), TIMEOUT_SECONDS)
+    assert (channel.requests[-1], channel.error) == (Decline(run), None)

@@ -99,7 +99,7 @@ async def test_bank_without_budget_does_not_hold_its_assignment(tmp_path, is_can
             await channel.wait_for_request(Decline)
     # A payload that the policy forbids is declined before it would wait for the budget.
     wait_seconds = pytest.approx(policy.window_seconds, abs=40) if status is PayloadStatus.ALLOWED else 0
-    assert channel.requests[2:] == [Decline(run, wait_seconds)]
+    assert channel.requests[2:] == [Decline(run, wait_seconds, status is PayloadStatus.FORBIDDEN)]
 
 
 async def test_whole_view_on_a_new_connection_replaces_the_rows_of_a_lost_round(tmp_path):

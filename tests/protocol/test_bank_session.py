@@ -28,6 +28,7 @@ from fallowmere.protocol.session_actions import (
     SendOutcome,
     SendPrefetch,
 )
+from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC
 from fallowmere.protocol.work_share import WorkShareEstimator
 from tests.protocol.script import RUN, Script, start_round
 
@@ -331,3 +332,20 @@ def test_bank_with_the_view_of_a_lost_round_gets_the_whole_view(script, view, ex
     session = open_session(script, "a", Enroll(RUN, 1, 1, view, is_caught_up=True))
     (action,) = session.advance(script.now)
     assert action.blobs == (*expected_parts, "view 2")
+
+
+@pytest.mark.parametrize(("is_paused", "expected_seconds"), [(True, 5), (False, 18)])
+def test_evaluation_awaits_only_a_bank_that_answers_pings(is_paused, expected_seconds):
+    script = start_round("abc", bank_count=3, timeout_seconds=120.0)
+    script.upload("abc")
+    script.advance()
+    script.commit(metrics={NEXT_MODEL_COUNT_METRIC: 6})
+    script.advance()
+    session, started_at, active_at = open_session(script), script.now, 0.0
+    session.advance(script.now)
+    script.upload("bc")
+    while script.seal is None:
+        if session.observe_activity(active_at, script.now) and not is_paused:
+            active_at = script.now
+        script.advance()
+    assert script.now - started_at == pytest.approx(expected_seconds, abs=0.5)

@@ -7,6 +7,7 @@ import pytest
 from fallowmere.codec.layout import Segment, UploadLayout
 from fallowmere.protocol.leader_status import SCAN_STEP_SIZE
 from fallowmere.protocol.messages import Query
+from fallowmere.protocol.settings import LONG_GRANT_SECONDS
 from fallowmere.protocol.status import Participation
 from fallowmere.protocol.window import get_request_bound
 from tests.protocol.script import LAYOUT, RUN, Script, start_round
@@ -287,3 +288,26 @@ def test_exception_in_the_decisions_of_one_run_fails_only_that_run(monkeypatch):
     monkeypatch.setattr(script.leader.machines["other"].cohorts, "select_first_banks", lambda *_: 1 / 0)
     assert script.run_round() == "abc"
     assert "ZeroDivisionError" in script.failures["other"]
+
+
+def test_lost_grants_of_a_run_with_a_long_timeout_soon_leave_the_budget_of_other_runs():
+    script = start_round("ab", timeout_seconds=86_400.0)
+    assert script.get_status().usage_by_bank["a"] > 0
+    script.connected = ["right"]
+    script.pause_run()
+    add_run(script, "other", "")
+    script.now += LONG_GRANT_SECONDS + script.budget.window_seconds
+    script.advance(2)
+    assert script.get_status("other").usage_by_bank["a"] == 0
+
+
+def test_bank_whose_computation_outlasts_its_grant_gets_another_in_the_same_attempt():
+    script = start_round("ab", timeout_seconds=86_400.0)
+    script.upload("a")
+    offer = script.create_offer("b")
+    script.now += LONG_GRANT_SECONDS
+    script.advance(1)
+    assert script.create_offer("b").grant > offer.grant
+    script.upload("b")
+    script.advance()
+    assert (script.machine.attempt, script.commit()) == (0, "ab")

@@ -441,3 +441,15 @@ def test_only_a_round_with_spare_banks_closes_at_once_with_most_uploads(bank_cou
     script.upload("abcdefghi")
     script.advance(0.1)
     assert (script.seal is not None) == is_sealed
+
+
+def test_attempts_are_short_while_the_quorum_needs_a_bank_with_a_forbidden_payload():
+    script = start_round("ab", timeout_seconds=120.0)
+    script.upload("a")
+    for attempt in range(script.policy.staleness_limit + 1):
+        assert script.machine.attempt == attempt
+        script.get_core("b").decline(RUN, "b", has_forbidden_payload=True)
+        script.advance(3.3)
+    assert script.get_assigned_banks() == "ab"
+    script.advance(60)
+    assert script.machine.attempt == script.policy.staleness_limit + 1

@@ -2,6 +2,7 @@
 
 import random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +10,8 @@ from fallowmere.protocol.ledger import Ledger, LedgerEntry, OpenAttempt
 from fallowmere.protocol.messages import Grant, Statement
 from fallowmere.protocol.scheduler import Scheduler
 from fallowmere.protocol.window import get_request_bound
-from tests.protocol.script import BUDGET, LAYOUT, PARENTS, RUN, start_round
+from fallowmere.replication.leadership import MAX_WRITE_BYTES
+from tests.protocol.script import BUDGET, LAYOUT, PARENTS, RUN, Script, start_round
 
 
 def write_entry(scheduler, run_id, round_number, attempt=0, banks="", grant_seconds=10.0, now=0.0):
@@ -114,3 +116,18 @@ def test_stored_entries_give_a_new_leader_the_open_grants_that_the_previous_one_
         ledger.apply_entry(stored[sequence])
         successor = Ledger(BUDGET, stored.values())
         assert set(successor.open_grants) == set(ledger.open_grants)
+
+
+@pytest.mark.parametrize("aggregator_count", [1, 3])
+def test_bytes_of_the_most_banks_with_the_longest_names_are_recorded_in_entries_that_fit_a_write(
+    aggregator_count,
+):
+    script, banks = Script(), [f"{index:0200}" for index in range(20_000)]
+    for core in list(script.cores.values())[:aggregator_count]:
+        for bank in banks:
+            core.meter_bytes(bank, 2000, script.now)
+    script.advance(25)
+    assert max(len(msgspec.msgpack.encode(entry)) for entry in script.entries) < MAX_WRITE_BYTES / 3
+    assert script.leader.scheduler.ledger.get_usages(script.now) == dict.fromkeys(
+        banks, 2000 * aggregator_count
+    )

@@ -58,6 +58,7 @@ class Workload:
     has_groups: bool = False
     cohort_size: int | None = None
     is_uneven: bool = False
+    aggregator_bytes_per_second: float = 125e6
 
 
 class ReferenceWorld(World):
@@ -86,6 +87,9 @@ class ReferenceWorld(World):
         )
         super().__init__(scenario, rng)
         self.slow_banks = set(rng.sample(banks, round(workload.slow_share * len(banks))))
+        self.far_banks = {
+            bank for index, bank in enumerate(banks) if BANK_LINKS[index % len(BANK_LINKS)] == max(BANK_LINKS)
+        }
         self.faults.inject_at_failpoint = self._delay_phase
         self._workload = workload
         self._indexes = {bank: index for index, bank in enumerate(banks)}
@@ -123,6 +127,7 @@ class ReferenceWorld(World):
             links.round_trips[frozenset((first, second))] = (
                 0.03 * abs(REGIONS[first] - REGIONS[second]) + 5e-4
             )
+        links.rates.update(dict.fromkeys(PARENTS, self._workload.aggregator_bytes_per_second))
         for bank, index in self._indexes.items():
             round_trip_seconds, links.rates[bank] = BANK_LINKS[index % len(BANK_LINKS)]
             links.round_trips.update({frozenset((bank, name)): round_trip_seconds for name in PARENTS})

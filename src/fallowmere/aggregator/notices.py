@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from contextlib import suppress
 from typing import Any
 
 from aiohttp import web
 
+from fallowmere.aggregator.download_limiter import DownloadLimiter
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.concurrency import open_task_group
@@ -18,11 +20,11 @@ from fallowmere.transport.frames import split_chunks
 from fallowmere.transport.server import start_transfer, wait_for_delivery
 from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 
-# Enough transfers of a model to fill the link, and so few that heartbeats do not queue behind them.
-CONCURRENT_MODEL_COUNT = 32
-# A bank that is slower than this continues its download outside that count.
-MODEL_GRACE_SECONDS = 0.5
-MIN_MODEL_BYTES_PER_SECOND = 4e6
+# A view of this size needs a permit, as a model does. The changes of one round are usually smaller.
+MIN_LIMITED_VIEW_BYTES = 1_000_000
+# A bank that is slower than this continues its download without its permit.
+DOWNLOAD_GRACE_SECONDS = 0.5
+MIN_DOWNLOAD_BYTES_PER_SECOND = 4e6
 # An honest bank has at most a few unsent notices for each run.
 MAX_UNSENT_COUNT = 4 * messages.MAX_RUNS_PER_CONNECTION
 
@@ -34,7 +36,8 @@ class NoticeSender:
     """Keeps the order of each run's notices. One that waits for a model's turn delays no other run.
 
     Args:
-        model_transfers: Shared by all connections, with `CONCURRENT_MODEL_COUNT` permits.
+        model_downloads: Shared by all connections.
+        view_downloads: The same for large views, which do not wait for models.
         skip_action: Is told of an action whose blobs are unavailable, and returns whether the connection
             goes on without it.
 
@@ -47,7 +50,8 @@ class NoticeSender:
         self,
         state: AggregatorState,
         proofs: ProofCache,
-        model_transfers: asyncio.Semaphore,
+        model_downloads: DownloadLimiter,
+        view_downloads: DownloadLimiter,
         request: web.Request,
         send_frame: Callable[[messages.Response], Awaitable[None]],
         skip_action: Callable[[ViewAction | actions.SendModel], bool],
@@ -56,7 +60,8 @@ class NoticeSender:
         self.model_count = 0
         self._state = state
         self._proofs = proofs
-        self._model_transfers = model_transfers
+        self._model_downloads = model_downloads
+        self._view_downloads = view_downloads
         self._request = request
         self._send_frame = send_frame
         self._skip_action = skip_action
@@ -94,7 +99,7 @@ class NoticeSender:
                     case messages.OutcomeRequest():
                         self._start_background_task(group, self._answer_outcome_request(task))
                     case actions.SendPrefetch() | actions.SendAssignment():
-                        await self._send_view(task)
+                        await self._send_view(group, task)
                     case actions.SendEncryptedView():
                         await self._send_encrypted_view(task)
                     case actions.SendCatchUp():
@@ -123,7 +128,7 @@ class NoticeSender:
             messages.CatchUp(run, state.head_round, head_proof, pending_proof, last_round)
         )
 
-    async def _send_view(self, action: ViewAction) -> None:
+    async def _send_view(self, group: asyncio.TaskGroup, action: ViewAction) -> None:
         proof = await self._proofs.get_proof(action.run, action.round)
         try:
             blobs = [await self._state.upstream.get_blob(digest) for digest in action.blobs]
@@ -132,12 +137,14 @@ class NoticeSender:
                 raise
             self.is_assignment_sent |= isinstance(action, actions.SendAssignment)
             return await self._send_notice(messages.Outcome(action.run, proof))
-        if isinstance(action, actions.SendPrefetch):
-            return await self._send_notice(messages.Prefetch(action.run, proof), *blobs)
-        assignment = messages.Assignment(
-            action.run, proof, action.grant, action.attempt, action.max_seconds, action.view_key
-        )
-        return await self._send_notice(assignment, *blobs)
+        notice: messages.Notice = messages.Prefetch(action.run, proof)
+        if isinstance(action, actions.SendAssignment):
+            notice = messages.Assignment(
+                action.run, proof, action.grant, action.attempt, action.max_seconds, action.view_key
+            )
+        if sum(map(len, blobs)) < MIN_LIMITED_VIEW_BYTES:
+            return await self._send_notice(notice, *blobs)
+        return await self._send_with_permit(group, self._view_downloads, notice, *blobs)
 
     async def _send_encrypted_view(self, action: actions.SendEncryptedView) -> None:
         wait_for_turn, offset = start_transfer(self._request, len(action.ciphertext)), 0
@@ -176,19 +183,32 @@ class NoticeSender:
         blob = await self._state.upstream.get_blob(digest)
         if len(blob) <= WRITE_CHUNK_BYTES:
             return await self._send_notice(notice, blob)
-
-        async def deliver_blob() -> None:
-            await self._send_notice(notice, blob)
-            await wait_for_delivery(self._request)
-
         self.model_count += 1
         try:
-            async with open_task_group() as group, self._model_transfers:
-                timeout_seconds = MODEL_GRACE_SECONDS + len(blob) / MIN_MODEL_BYTES_PER_SECOND
-                await asyncio.wait([group.create_task(deliver_blob())], timeout=timeout_seconds)
+            async with open_task_group() as group:
+                await self._send_with_permit(group, self._model_downloads, notice, blob)
+                await wait_for_delivery(self._request)
         finally:
             self.model_count -= 1
         return None
+
+    async def _send_with_permit(
+        self, group: asyncio.TaskGroup, limiter: DownloadLimiter, notice: messages.Notice, *blobs: Buffer
+    ) -> None:
+        """Return once `notice` is written. A task of `group` keeps the permit until the bank has it."""
+        is_written = asyncio.Event()
+
+        async def hold_permit() -> None:
+            timeout_seconds = DOWNLOAD_GRACE_SECONDS + sum(map(len, blobs)) / MIN_DOWNLOAD_BYTES_PER_SECOND
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await is_written.wait()
+                    await wait_for_delivery(self._request)
+
+        await limiter.acquire_permit(is_urgent=lambda: not self.is_assignment_sent)
+        group.create_task(hold_permit()).add_done_callback(lambda _: limiter.release_permit())
+        await self._send_notice(notice, *blobs)
+        is_written.set()
 
     async def _send_notice(self, notice: messages.Notice, *blobs: Buffer) -> None:
         async with self._notice_lock:

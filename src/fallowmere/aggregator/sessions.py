@@ -9,13 +9,14 @@ from typing import NoReturn
 
 from aiohttp import web
 
+from fallowmere.aggregator.download_limiter import DownloadLimiter
 from fallowmere.aggregator.heartbeats import (
     ACTIVE_HEARTBEAT_SECONDS,
     MAX_HEARTBEAT_SECONDS,
     get_active_interval,
     get_idle_interval,
 )
-from fallowmere.aggregator.notices import CONCURRENT_MODEL_COUNT, NoticeSender, ViewAction
+from fallowmere.aggregator.notices import NoticeSender, ViewAction
 from fallowmere.aggregator.outages import OutageDetector
 from fallowmere.aggregator.proofs import ProofCache
 from fallowmere.aggregator.requests import RequestReader
@@ -70,7 +71,7 @@ class BankConnections:
         self.reporter = reporter
         self.open_connections: set[_Connection] = set()
         self.joined_connections: dict[str, _Connection] = {}
-        self.model_transfers = asyncio.Semaphore(CONCURRENT_MODEL_COUNT)
+        self.model_downloads, self.view_downloads = DownloadLimiter(), DownloadLimiter()
         self.waiting_connections: set[_Connection] = set()
         self.active_connections: set[_Connection] = set()
         self._revision = 0
@@ -167,7 +168,13 @@ class _Connection:
         self._reader = RequestReader(self._socket)
         self._session: BankSession | None = None
         self._notices = NoticeSender(
-            server.state, server.proofs, server.model_transfers, request, self._send_frame, self._skip_action
+            server.state,
+            server.proofs,
+            server.model_downloads,
+            server.view_downloads,
+            request,
+            self._send_frame,
+            self._skip_action,
         )
         self._heartbeat = messages.Heartbeat(ACTIVE_HEARTBEAT_SECONDS, is_serving=False)
         self._sent_at = 0.0
@@ -348,11 +355,20 @@ class _Connection:
                 await self._send_frame(self._heartbeat)
             if self._session is None or self._session.awaits_answer:
                 await self._reader.report_silence()
+                await self._ping_awaited_bank()
             # A timeout would raise an exception for each of thousands of heartbeats a second.
             delay_seconds = self._sent_at + interval - time.monotonic()
             timer = asyncio.get_running_loop().call_later(delay_seconds, self._heartbeat_due.set)
             await self._heartbeat_due.wait()
             timer.cancel()
+
+    async def _ping_awaited_bank(self) -> None:
+        """Tell a paused bank from one that computes, if a round would wait long for it."""
+        session, now = self._session, time.monotonic()
+        if session is None or session.get_ping_timeout(now) is None:
+            return
+        if session.observe_activity(self._reader.poll_activity_time(), now):
+            await self._socket.ping()
 
     async def _send_frame(self, message: messages.Response) -> None:
         self._sent_at = time.monotonic()

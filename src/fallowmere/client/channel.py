@@ -105,6 +105,8 @@ class Channel:
                         self._partial_frame_bytes = 0
                     if frame.type is aiohttp.WSMsgType.PONG:
                         self._check_uplink(bytes(frame.data))
+                    elif frame.type is aiohttp.WSMsgType.PING:
+                        await self._socket.pong()
                     else:
                         self._handle_message(decode_frame(frame, _decoder))
         except CHANNEL_ERRORS as error:

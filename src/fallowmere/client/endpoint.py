@@ -17,11 +17,13 @@ from fallowmere.config import AggregatorConfig, NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.refusals import Reason
 from fallowmere.protocol.routing import SilenceEstimator
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import create_session
 from fallowmere.transport.diagnosis import UplinkTimeoutError, diagnose_failure
 from fallowmere.transport.frames import MAX_FRAME_BYTES
 from fallowmere.transport.identity import Role
+from fallowmere.transport.resolver import FallbackResolver
 from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
 
 # A failure that cost less than a TLS handshake is retried after this fraction of the outage so far.
@@ -33,7 +35,7 @@ MAX_RETRY_SECONDS = 30.0
 MAX_FREE_RETRY_SECONDS = 3.0
 # A channel that lasted this long shows that earlier failures are over.
 STABLE_SECONDS = 10.0
-PROBE_TIMEOUT_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS, MAX_PROBE_TIMEOUT_SECONDS = 0.5, 4.0
 # The uplink counts as failed after this many lost uploads in a row, or one above this share of the budget.
 MAX_LOST_UPLOAD_COUNT = 2
 MAX_LOST_BUDGET_SHARE = 0.1
@@ -75,6 +77,8 @@ class Endpoint:
         self._url = f"{aggregator.url}{SESSION_PATH}"
         self._limiter = limiter
         self._silences = silences
+        self._resolver = FallbackResolver()
+        self._probe_timeout_count = 0
         self._session = self._create_session(context)
         self._reader: asyncio.Task[None] | None = None
         self._backoff = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
@@ -89,16 +93,18 @@ class Endpoint:
 
     async def measure_round_trip(self) -> None:
         """Let the kernel time a TCP handshake, which costs no byte of the budget."""
-        loop, aggregator = asyncio.get_running_loop(), self._aggregator
-        with suppress(OSError):
-            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                transport, _ = await loop.create_connection(
-                    asyncio.Protocol, aggregator.host, aggregator.port
-                )
-            with closing(transport):
+        timeout_seconds = compute_timeout(
+            PROBE_TIMEOUT_SECONDS, 0.0, self._probe_timeout_count, MAX_PROBE_TIMEOUT_SECONDS
+        )
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                _, writer = await self._open_probe()
+            with closing(writer):
                 option = socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size
-                tcp_info = transport.get_extra_info("socket").getsockopt(*option)
+                tcp_info = writer.get_extra_info("socket").getsockopt(*option)
             self.round_trip_seconds = _TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0] / 1e6
+        except OSError as error:
+            self._probe_timeout_count += isinstance(error, TimeoutError)
 
     async def fetch_queue_seconds(self, timeout_seconds: float) -> int:
         """Return for how long the aggregator's queue of handshakes may delay the connection in setup.
@@ -108,9 +114,7 @@ class Endpoint:
         if self._is_connecting and not self._node.proxy:
             with suppress(OSError):
                 async with asyncio.timeout(timeout_seconds):
-                    reader, writer = await asyncio.open_connection(
-                        self._aggregator.host, self._aggregator.port
-                    )
+                    reader, writer = await self._open_probe()
                     with closing(writer):
                         writer.write_eof()
                         return int.from_bytes(await reader.read(1))
@@ -150,6 +154,15 @@ class Endpoint:
         """Close every connection, once the reader has ended."""
         await self._session.close()
 
+    async def _open_probe(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        """Open a bare TCP connection. A name lookup that outlasts this call serves the next one."""
+        host, port = self._aggregator.host, self._aggregator.port
+        *addresses, last_address = await self._resolver.resolve(host, port, socket.AF_UNSPEC)
+        for address in addresses:
+            with suppress(OSError):
+                return await asyncio.open_connection(address["host"], port)
+        return await asyncio.open_connection(last_address["host"], port)
+
     def _create_session(self, context: ssl.SSLContext) -> aiohttp.ClientSession:
         def count_bytes(byte_count: int) -> None:
             self._limiter.count_bytes(self.name, byte_count)
@@ -169,6 +182,7 @@ class Endpoint:
             _TIMEOUT,
             raises_refusals=True,
             context=context,
+            resolver=self._resolver,
         )
 
     async def _read_channel(self, channel: Channel) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -45,6 +44,8 @@ APPROVAL_POLL_SECONDS = 0.5
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 2.0, 120.0
 # A custom model may keep the other runs waiting for this long, and after each timeout for twice as long.
 FIRST_SHARED_SECONDS = 15.0
+# The same for a built-in model, whose first round may compile its kernels on a slow machine.
+FIRST_BUILTIN_SHARED_SECONDS = 60.0
 # It then pauses for this multiple of the time that it took, which leaves the others most of the bank.
 TIMEOUT_PAUSE_FACTOR = 5
 # The catalog follows a run's last notice within this time, unless the run goes on.
@@ -224,7 +225,7 @@ class Follower:
     async def _follow_run(self, run: BankRun, stream: str) -> None:
         backoff, has_ended = Backoff(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS), partial(self._has_ended, run.id)
         is_builtin = run.spec.training.model in BUILTIN_MODELS
-        max_shared_seconds = math.inf if is_builtin else FIRST_SHARED_SECONDS
+        max_shared_seconds = FIRST_BUILTIN_SHARED_SECONDS if is_builtin else FIRST_SHARED_SECONDS
         while not has_ended():
             steps: list[str] = []
             try:

@@ -15,6 +15,7 @@ from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.config import NodeConfig
 from fallowmere.events import log_event
 from fallowmere.protocol.routing import MAX_JITTER, SilenceEstimator, rank_aggregators
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.identity import Role
 from fallowmere.transport.tls import create_client_context
@@ -24,6 +25,8 @@ HEDGE_SECONDS = 1.0
 # A better aggregator still wins if it is healthy this much later than another.
 GRACE_SECONDS = 0.25
 FAILBACK_GRACE_SECONDS = 1.5
+# The handshakes of TCP, TLS and the WebSocket.
+SETUP_ROUND_TRIP_COUNT = 3
 # After a failover, a bank tries its first choice again at growing intervals, which spreads the load again.
 MIN_FAILBACK_SECONDS = 4.0
 MAX_FAILBACK_SECONDS = 300.0
@@ -111,15 +114,22 @@ class Router:
                 async with asyncio.timeout(self._failback.draw_delay()):
                     await channel.wait_until_unhealthy()
                 return
-            await self._measure_round_trips()
+            async with open_task_group() as group:
+                # The probe of a silent aggregator must not delay a failover.
+                waits = self._measure_round_trips(), channel.wait_until_unhealthy()
+                tasks = [group.create_task(wait) for wait in waits]
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                for task in tasks:
+                    task.cancel()
             if self._rank_endpoints()[0].channel is not channel:
                 return
 
     async def _find_healthy_channel(self) -> Channel:
         endpoints, current, now = self._rank_endpoints(), self._channel, time.monotonic()
         if current and current.is_healthy:
+            setup_seconds = SETUP_ROUND_TRIP_COUNT * (endpoints[0].round_trip_seconds or 0.0)
             with suppress(*CHANNEL_ERRORS):
-                async with asyncio.timeout(FAILBACK_GRACE_SECONDS):
+                async with asyncio.timeout(compute_timeout(FAILBACK_GRACE_SECONDS, setup_seconds)):
                     channel = await self._open_healthy_channel(endpoints[0])
                 # Its first heartbeat may have lowered its rank.
                 if self._rank_endpoints()[0] is endpoints[0]:

@@ -71,10 +71,14 @@ class Enrollment:
             raise self.channel.error
         return self._notices.popleft()
 
-    async def decline_assignment(self, budget_wait_seconds: float = 0.0) -> None:
+    async def decline_assignment(
+        self, budget_wait_seconds: float = 0.0, has_forbidden_payload: bool = False
+    ) -> None:
         """Free the bank for other assignments."""
         self.has_open_assignment = False
-        await self.channel.send_request(messages.Decline(self._run, budget_wait_seconds))
+        await self.channel.send_request(
+            messages.Decline(self._run, budget_wait_seconds, has_forbidden_payload)
+        )
 
     async def upload_payload(self, offer: messages.Offer, payload: bytes) -> messages.Receipt:
         """Answer the assignment as `Channel.upload_payload` does."""

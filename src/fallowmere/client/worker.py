@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from contextlib import closing, suppress
+from contextvars import copy_context
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -173,11 +174,29 @@ class Worker:
         view, trainer, progress = self._views.get_view(), self.preparing_trainer, self.progress
         if trainer is None:
             return
-        with suppress(FallowmereError, OSError):  # A round that meets the same error reports it.
-            await asyncio.to_thread(trainer.prepare_rounds, view, progress.private_state)
-            started_at, private_state = time.monotonic(), (progress.pending or progress).private_state
-            await asyncio.to_thread(trainer.prepare_batches, view, private_state, work_share=self._work_share)
-            self._preparation_deadline = max(self._preparation_deadline, 2 * time.monotonic() - started_at)
+
+        def prepare_trainer() -> None:
+            with suppress(FallowmereError, OSError):  # A round that meets the same error reports it.
+                trainer.prepare_rounds(view, progress.private_state)
+                started_at, private_state = time.monotonic(), (progress.pending or progress).private_state
+                trainer.prepare_batches(view, private_state, work_share=self._work_share)
+                self._preparation_deadline = max(
+                    self._preparation_deadline, 2 * time.monotonic() - started_at
+                )
+
+        preparation = asyncio.get_running_loop().run_in_executor(None, copy_context().run, prepare_trainer)
+        await self._wait_for_preparation(enrollment, preparation)
+
+    async def _wait_for_preparation(self, enrollment: Enrollment, preparation: asyncio.Future[None]) -> None:
+        """Raise `ComputationTimeoutError` if `preparation` delays an answer that other runs wait for."""
+        deadline = math.inf
+        while not (await asyncio.wait([preparation], timeout=_COMPUTATION_POLL_SECONDS))[0]:
+            if enrollment.has_open_assignment and self.session.run_count > 1:
+                deadline = min(deadline, time.monotonic() + self.max_shared_seconds)
+            if time.monotonic() > deadline:
+                round_number = self.progress.highest_round + 1
+                raise ComputationTimeoutError(round_number, self.max_shared_seconds, preparation)
+        preparation.result()
 
     def _store_model(self, statement: RoundStatement, model_blob: Buffer) -> Buffer:
         # An export has nobody to ask for the last outcome.
@@ -298,7 +317,7 @@ class Worker:
             status = await asyncio.to_thread(check, view, base, pending.envelope)
             if status is PayloadStatus.FORBIDDEN:
                 self._log_event("assignment_declined", round=round_number, cause="policy_changed")
-                return await enrollment.decline_assignment()
+                return await enrollment.decline_assignment(has_forbidden_payload=True)
             pending = None if status is PayloadStatus.OBSOLETE else pending
         pending = pending or await self._compute_payload(channel, base, assignment)
         if pending is None:
@@ -376,7 +395,7 @@ class Worker:
     ) -> None:
         """Raise `ComputationTimeoutError` if `computation` holds up the bank's other runs."""
         started_at = time.monotonic()
-        deadline = started_at + self._policy.get_grant_lifetime(attempt)
+        deadline = started_at + self._policy.get_payload_lifetime(attempt)
         while not (await asyncio.wait([computation], timeout=_COMPUTATION_POLL_SECONDS))[0]:
             if self.session.run_count > 1:
                 deadline = min(deadline, time.monotonic() + self.max_shared_seconds)

@@ -9,6 +9,19 @@ from fallowmere.protocol.messages import Grant, Statement
 from fallowmere.protocol.settings import BudgetSettings
 from fallowmere.protocol.window import SlidingWindow, get_request_bound
 
+# A statement is closed at about this size, because a ledger entry with several must fit one write to etcd.
+MAX_STATEMENT_BYTES = 400_000
+
+
+def get_item_size(bank: str) -> int:
+    """Return an upper bound on what a byte count or a closed grant of `bank` adds to an encoded statement."""
+    return len(bank.encode()) + 12
+
+
+def get_statement_size(statement: Statement) -> int:
+    """Return the sum of `get_item_size` over the items of `statement`."""
+    return sum(map(get_item_size, [*statement.bytes_by_bank, *(bank for _, bank in statement.closed_grants)]))
+
 
 @dataclass
 class _Assignment:
@@ -39,6 +52,7 @@ class UsageMeter:
         )
         self._assignments: dict[str, _Assignment] = {}
         self._unstated_bytes: defaultdict[str, int] = defaultdict(int)
+        self._unstated_size = 0
         self._lost_grant_bytes: defaultdict[str, int] = defaultdict(int)
         self._closed_grants: list[Grant] = []
         self._statements: deque[Statement] = deque()
@@ -88,6 +102,7 @@ class UsageMeter:
     def close_grant(self, grant: Grant) -> None:
         """Release `grant`, which admits no more bytes, in the first statement after it is settled."""
         self._closed_grants.append(grant)
+        self._unstated_size += get_item_size(grant.bank)
 
     def get_covering_number(self, bank: str) -> int:
         """Return the number of the statement after which the ledger has all bytes of `bank` so far."""
@@ -135,6 +150,7 @@ class UsageMeter:
             )
             self._statements.append(statement)
             self._unstated_bytes.clear()
+            self._unstated_size = 0
             self._closed_grants = [grant for grant in self._closed_grants if self._find_assignment(grant)]
 
     def _find_assignment(self, grant: Grant) -> _Assignment | None:
@@ -142,5 +158,10 @@ class UsageMeter:
         return assignment if assignment and assignment.grant.sequence == grant.sequence else None
 
     def _add_unstated_bytes(self, bank: str, byte_count: int) -> None:
-        if byte_count:
-            self._unstated_bytes[bank] += byte_count
+        if not byte_count:
+            return
+        if bank not in self._unstated_bytes:
+            self._unstated_size += get_item_size(bank)
+        self._unstated_bytes[bank] += byte_count
+        if self._unstated_size > MAX_STATEMENT_BYTES:
+            self._add_statement()

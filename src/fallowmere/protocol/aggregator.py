@@ -204,10 +204,12 @@ class AggregatorCore:
             collector.candidates.remove_bank(bank, refusal)
         self._close_unused_grant(bank, run)
 
-    def decline(self, run: str, bank: str) -> None:
+    def decline(self, run: str, bank: str, has_forbidden_payload: bool = False) -> None:
         """Note that `bank` has no update for the open attempt of `run`. That counts towards no quorum."""
         if collector := self.collectors.get(run):
             collector.candidates.withhold_bank(bank)
+            if has_forbidden_payload:
+                collector.blocked_banks.add(bank)
         self._close_unused_grant(bank, run)
 
     def list_selected_banks(self) -> set[str]:

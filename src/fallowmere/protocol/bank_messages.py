@@ -135,10 +135,12 @@ class Decline(_Message, frozen=True):
 
     Attributes:
         budget_wait_seconds: The time until the bank's meter has room, which may hold another run's bytes.
+        has_forbidden_payload: Its policy forbids its stored payload, which it replaces once that is stale.
     """
 
     run: RunId
     budget_wait_seconds: float = 0.0
+    has_forbidden_payload: bool = False
 
 
 class PrefetchAck(_Message, frozen=True):

@@ -9,6 +9,12 @@ from fallowmere.protocol.messages import Grant, Query
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.protocol.round_collector import RoundCollector
 from fallowmere.protocol.session_actions import SendAssignment, SessionAction
+from fallowmere.protocol.timeouts import compute_timeout
+
+# A round that has its quorum stops waiting for a bank that has answered no ping for this long, or for twice
+# the time of its latest assignment. It gets this many pings in that time.
+MIN_PING_TIMEOUT_SECONDS = 5.0
+PING_COUNT = 3
 
 
 class BankSession:
@@ -30,7 +36,7 @@ class BankSession:
         self._refusals: dict[str, str] = {}
         self._unanswered_grant: Grant | None = None
         self._assigning_collector: RoundCollector | None = None
-        self._assigned_at = 0.0
+        self._assigned_at = self._pinged_at = 0.0
         self._is_cancelled = False
 
     @property
@@ -87,21 +93,44 @@ class BankSession:
 
         An upload `is_complete` if no byte of it can still be on its way, or have been lost there.
         """
-        grant, is_offer = self._unanswered_grant, isinstance(answer, messages.Offer)
+        grant = self._unanswered_grant
         if grant is None or answer.run != grant.run:
             return
         if isinstance(answer, messages.Offer) and answer.grant != grant.sequence:
             return
         self._unanswered_grant = None
         self._core.settle_grant(grant, is_answered=is_complete)
-        if not is_offer and not self._is_cancelled:
-            self._core.decline(grant.run, self._bank)
+        if isinstance(answer, messages.Decline) and not self._is_cancelled:
+            self._core.decline(grant.run, self._bank, answer.has_forbidden_payload)
         if enrollment := self._enrollments.get(grant.run):
             enrollment.record_answer(now - self._assigned_at)
             if isinstance(answer, messages.Offer):
                 enrollment.pending = messages.PendingUpload(grant.round, answer.digest)
             # A bank without budget declines with a stored payload. One without a payload ignores the outcome.
             enrollment.pending = enrollment.pending or messages.PendingUpload(grant.round, "")
+
+    def get_ping_timeout(self, now: float) -> float | None:
+        """Return the silence that shows a paused bank, or None if no round would wait that long for it."""
+        grant = self._unanswered_grant
+        if grant is None or self._is_cancelled or now > self._assigned_at + grant.wait_seconds:
+            return None
+        enrollment = self._enrollments.get(grant.run)
+        seconds = compute_timeout(MIN_PING_TIMEOUT_SECONDS, enrollment.work_seconds if enrollment else 0.0)
+        return seconds if seconds < grant.wait_seconds else None
+
+    def observe_activity(self, active_at: float, now: float) -> bool:
+        """Note that the bank last sent or received bytes at `active_at`. Return whether a ping is due."""
+        timeout_seconds, collector = self.get_ping_timeout(now), self._assigning_collector
+        if timeout_seconds is None or collector is None:
+            return False
+        active_at = max(active_at, self._assigned_at)
+        if now > active_at + timeout_seconds:
+            collector.silent_banks.add(self._bank)
+        else:
+            collector.silent_banks.discard(self._bank)
+        if is_ping_due := now > max(active_at, self._pinged_at) + timeout_seconds / PING_COUNT:
+            self._pinged_at = now
+        return is_ping_due
 
     def confirm_prefetch(self, run: str) -> None:
         """Note that the bank has applied the latest `SendPrefetch` of `run`."""

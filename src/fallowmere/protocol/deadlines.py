@@ -20,6 +20,9 @@ CLOSING_RATIO = 0.3
 MIN_CLOSING_COHORT_SHARE = 0.88
 # Uploads that keep arriving extend the wait to at most this many grace periods.
 MAX_GRACE_PERIOD_COUNT = 2
+# The same with spare banks and a `FULL_GRACE_RATIO` of stragglers. A full link delivers them one by one.
+# An earlier cutoff would waste them, and later rounds would select more banks to make up for that.
+MAX_CONGESTED_PERIOD_COUNT = 4
 MIN_TOP_UP_SECONDS = 0.25
 # Stands for the time to the quorum until one round has been measured.
 INITIAL_TOP_UP_SECONDS = 1.0
@@ -89,7 +92,9 @@ class CollectionTimer:
         if self.quorum_seconds is None:
             return math.inf
         grace_seconds = max(GRACE_FRACTION * self.quorum_seconds, MIN_GRACE_SECONDS)
-        latest = self.started_at + self.quorum_seconds + MAX_GRACE_PERIOD_COUNT * grace_seconds
+        is_congested = self.has_spare_banks and straggler_count > FULL_GRACE_RATIO * self._contribution_count
+        period_count = MAX_CONGESTED_PERIOD_COUNT if is_congested else MAX_GRACE_PERIOD_COUNT
+        latest = self.started_at + self.quorum_seconds + period_count * grace_seconds
         if self.has_spare_banks:
             excess_ratio = straggler_count / self._contribution_count - NO_GRACE_RATIO
             grace_seconds *= min(max(excess_ratio / (FULL_GRACE_RATIO - NO_GRACE_RATIO), 0), 1)

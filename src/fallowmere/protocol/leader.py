@@ -108,6 +108,11 @@ class Leader:
         """Return what must be done at `now`."""
         scheduler = self.scheduler
         scheduler.outbox.wakeup_time = now + HEARTBEAT_SECONDS
+        scheduler.membership.observe_quorum_times(
+            machine.cohorts.quorum_durations.current_seconds
+            for machine in self.machines.values()
+            if not machine.open_round.is_over
+        )
         scheduler.suspend_lagging_aggregators(now)
         # The run that has written least recently has the first turn at the one write.
         machines = sorted(self.machines.values(), key=lambda machine: machine.written_sequence)

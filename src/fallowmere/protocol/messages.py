@@ -132,6 +132,8 @@ class RunReport(Struct, frozen=True, kw_only=True):
         head_round: The latest committed round that it knows, or -1.
         head_state: The digest of that round's state.
         working_banks: The banks whose upload for round `head_round + 1` can still be accepted.
+        blocked_banks: Those that have declined the open attempt because of a payload that is not stale yet.
+        silent_banks: Those that answer no ping, and whose `Grant.wait_seconds` therefore does not apply.
         contributions: What it holds for that round.
         serials: The serial number of the certificate under which each contribution was uploaded.
         evidence: In a masked round, that of each contribution in the first report on a link that lists it,
@@ -146,6 +148,8 @@ class RunReport(Struct, frozen=True, kw_only=True):
     head_state: str | None
     candidate_changes: CandidateChanges
     working_banks: frozenset[str]
+    blocked_banks: frozenset[str] = frozenset()
+    silent_banks: frozenset[str] = frozenset()
     contributions: tuple[Contribution, ...]
     serials: dict[str, int]
     evidence: tuple[Evidence, ...] = ()

@@ -11,5 +11,5 @@ def upgrade_entry(entry: LedgerEntry, stream: str, policy: Policy) -> LedgerEntr
     if entry.format_version > 3:
         return entry
     if entry.format_version < 3:
-        entry = replace(entry, run_id=stream, grant_seconds=policy.get_grant_lifetime(entry.attempt))
+        entry = replace(entry, run_id=stream, grant_seconds=policy.get_payload_lifetime(entry.attempt))
     return replace(entry, open_attempts=(OpenAttempt(stream, entry.round, entry.attempt, {}),))

@@ -12,6 +12,10 @@ from fallowmere.protocol.records import Contribution
 from fallowmere.protocol.selection import Predicate
 from fallowmere.serial_numbers import is_revoked
 
+# An aggregator that has delivered more than this share of its grants when a round ends is taken to need the
+# time of that round. Some distant banks can explain it, and they stay in the cohort for several rounds.
+MIN_DELIVERED_SHARE = 0.25
+
 
 class RoundParticipation:
     """The banks of the open round at one instant. No bank is both held and working.
@@ -126,14 +130,27 @@ class RoundParticipation:
         counts = Counter(grant.aggregator for grant in self.working.values())
         return set(counts - Counter(aggregator for aggregator, _ in self.held.values()))
 
+    def get_wait_seconds(self, grant: Grant) -> float:
+        """Return the `wait_seconds` of the working `grant`, or 0 while its bank answers no ping."""
+        return 0.0 if grant.bank in self._views[grant.aggregator].report.silent_banks else grant.wait_seconds
+
     def is_past_batch(self, grant: Grant) -> bool:
         """Return whether the aggregator of the working `grant` has stopped waiting for its upload."""
         has_batch = self._views[grant.aggregator].report.batch is not None
         return has_batch and grant.sequence <= self.members[grant.aggregator].report.sequence
 
+    def find_blocked_banks(self) -> set[str]:
+        """Return the banks that take no work until their stored payload is stale."""
+        return {bank for view in self._current_views for bank in view.report.blocked_banks}
+
     def has_open_batch(self) -> bool:
         """Return whether an aggregator holds contributions and has not reported a batch."""
         return any(self._views[aggregator].report.batch is None for aggregator, _ in self.held.values())
+
+    def get_batch_round_trip(self) -> float:
+        """Return the longest round trip to an aggregator that holds contributions and has no batch."""
+        names = (name for name, view in self._views.items() if view.held and view.report.batch is None)
+        return max((self.members[name].latest_round_trip_seconds for name in names), default=0.0)
 
     def has_batch_in_transit(self) -> bool:
         """Return whether an aggregator without a batch is sending a large report, which carries one."""
@@ -216,7 +233,10 @@ class LatencyTracker:
         latencies = {}
         for aggregator, own_grants in grants_by_aggregator.items():
             arrivals = self._arrivals.get(aggregator, _Arrivals())
-            median_index, seconds = (len(own_grants) - 1) // 2, math.inf
+            median_index = (len(own_grants) - 1) // 2
+            seconds = (
+                now - started_at if len(arrivals.times) > MIN_DELIVERED_SHARE * len(own_grants) else math.inf
+            )
             if median_index < len(arrivals.times):
                 batch_time = now if arrivals.batch_time is None else arrivals.batch_time
                 last_time = max((time for time in arrivals.times if time <= batch_time), default=batch_time)

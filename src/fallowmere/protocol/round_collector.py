@@ -38,6 +38,8 @@ class RoundCollector:
         decrypted_view: The view of `head`, if it has arrived as an `encrypted_view`.
         recent_views: The view digests of its latest heads, which are all of one history.
         serials: The serial number of the certificate under which each contribution was uploaded.
+        blocked_banks: Those of `RunReport.blocked_banks`.
+        silent_banks: Those of `RunReport.silent_banks`.
     """
 
     def __init__(self, instance: int, directive: RunDirective) -> None:
@@ -51,6 +53,8 @@ class RoundCollector:
         self.recent_views: deque[str] = deque(maxlen=RECENT_VIEW_COUNT)
         self.contributions: dict[str, Contribution] = {}
         self.serials: dict[str, int] = {}
+        self.blocked_banks: set[str] = set()
+        self.silent_banks: set[str] = set()
         self._challenge = directive.challenge
         self._evidence: dict[str, Evidence] = {}
         self._unreported_evidence: set[str] = set()
@@ -72,6 +76,8 @@ class RoundCollector:
         # After a restore, a retry's attempt may be no later than that of the payloads under the old secret.
         has_new_secret = directive.challenge not in (b"", self._challenge)
         self._challenge = directive.challenge or self._challenge
+        if directive.attempt != self.directive.attempt:
+            self.blocked_banks = set()
         self.directive = directive
         if self.head:
             self.candidates.open_attempt(self.head.round, directive.attempt)
@@ -101,6 +107,8 @@ class RoundCollector:
             head_state=head.state if head else None,
             candidate_changes=self.candidates.get_changes(base_version, now),
             working_banks=working_banks,
+            blocked_banks=frozenset(self.blocked_banks),
+            silent_banks=frozenset(self.silent_banks),
             contributions=self.list_contributions(),
             serials=dict(self.serials),
             evidence=tuple(self._evidence[bank] for bank in banks),
@@ -114,6 +122,7 @@ class RoundCollector:
     def await_upload(self, grant: Grant, now: float) -> None:
         """Keep the batch open for the upload under `grant`."""
         self._wait_deadlines[grant.bank] = now + grant.wait_seconds
+        self.silent_banks.discard(grant.bank)
         self._timer = self._timer or CollectionTimer(now, self.directive.policy.has_spare_banks)
         self.batch = None
 
@@ -234,10 +243,8 @@ class RoundCollector:
         assert self._timer is not None
         if self.directive.is_closing or not working_banks:
             return now
-        return max(
-            self._timer.get_cutoff(len(working_banks)),
-            *(self._wait_deadlines[bank] for bank in working_banks),
-        )
+        deadlines = (self._wait_deadlines[bank] for bank in working_banks if bank not in self.silent_banks)
+        return max([self._timer.get_cutoff(len(working_banks)), *deadlines])
 
     def close_batch(self) -> tuple[Contribution, ...]:
         """Report the held contributions as the batch, and return them."""
@@ -252,4 +259,5 @@ class RoundCollector:
         self.head, self.batch, self._timer = head, None, None
         self.recent_views.append(head.view)
         self.contributions, self.serials = {}, {}
+        self.blocked_banks, self.silent_banks = set(), set()
         self._payload_attempts, self._wait_deadlines, self._evidence = {}, {}, {}

@@ -46,12 +46,14 @@ from fallowmere.protocol.settings import NEXT_MODEL_COUNT_METRIC, Policy
 from fallowmere.protocol.sharing import Arbiter
 from fallowmere.protocol.status import Phase
 from fallowmere.protocol.sum_tracker import SumTracker
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.protocol.tree import build_sum_requests, walk_requests
 
 # After the cutoff, batches and verdicts are awaited for as long as the quorum took, within these bounds.
 MIN_BATCH_WAIT_SECONDS = 0.25
 MAX_BATCH_WAIT_SECONDS = 2.0
 # A restarted bank gets no work until the payload that a lost aggregator may hold of it is stale.
+# Nor does a bank whose policy forbids its stored payload.
 BLOCKED_ATTEMPT_SECONDS = 3.0
 # A round whose quorum needs rejected banks waits this long for others, and twice as long after each retry.
 REJECTION_WAIT_SECONDS = 2.0
@@ -343,9 +345,10 @@ class RoundMachine:
     def _get_timeout(self, participation: RoundParticipation) -> float:
         """Return the open attempt's timeout, which is short if only aborts can free the banks it needs."""
         timeout_seconds = self.policy.get_timeout(self.open_round.attempt)
-        if not participation.starting_banks:
+        blocked_banks = participation.find_blocked_banks()
+        if not (blocked_banks or participation.starting_banks):
             return timeout_seconds
-        blocked_banks = {
+        blocked_banks |= {
             grant.bank
             for grant in self.open_round.list_fresh_grants()
             if (aggregator := participation.starting_banks.get(grant.bank))
@@ -365,7 +368,7 @@ class RoundMachine:
         state, has_passed = self.open_round, self._outbox.has_passed
         if state.closing_at is None:
             wait_times = [
-                timer.started_at + grant.wait_seconds
+                timer.started_at + participation.get_wait_seconds(grant)
                 for grant in state.list_awaited_grants(participation)
                 if not (state.is_sum_pushed and participation.is_past_batch(grant))
             ]
@@ -378,6 +381,7 @@ class RoundMachine:
         if not has_passed(self.sums.reseal_at, now):
             return
         wait_seconds = min(max(timer.quorum_seconds or 0, MIN_BATCH_WAIT_SECONDS), MAX_BATCH_WAIT_SECONDS)
+        wait_seconds = compute_timeout(wait_seconds, participation.get_batch_round_trip())
         awaits_verdict = any(map(state.verdicts.is_awaited, participation.list_contributions()))
         awaits_batch = state.is_sum_pushed and participation.has_open_batch()
         if state.is_sum_pushed and not awaits_batch:

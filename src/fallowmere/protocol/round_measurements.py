@@ -57,7 +57,8 @@ class RoundMeasurements:
                 name: latency._replace(hop_count=count_hops(name, scheduler.parents, relays))
                 for name, latency in latencies.items()
             }
-        for name in membership.record_latencies(latencies, state.started_at, now):
+        assert state.timer is not None
+        for name in membership.record_latencies(latencies, state.timer.started_at, now):
             scheduler.suspend_aggregator(name, "its contributions keep arriving later than the others'", now)
 
     def _is_measurable(self, state: OpenRound) -> bool:

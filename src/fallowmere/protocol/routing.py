@@ -8,6 +8,8 @@ from fallowmere.hashing import compute_digest
 # Round trips within this factor and margin of the shortest count as equal, so that the load stays spread.
 NEAR_FACTOR = 1.25
 NEAR_MARGIN_SECONDS = 0.01
+# The margin among the later choices, so that a lost aggregator's banks do not all move to the same one.
+FALLBACK_MARGIN_SECONDS = 0.03
 
 MIN_SILENCE_MARGIN_SECONDS = 0.6
 MAX_JITTER = 2.0
@@ -23,8 +25,19 @@ def rank_aggregators(
     One whose round trip in seconds is unknown counts as near. The parent of a single aggregator is that
     one's standby, and follows the others at its distance.
     """
+    first = _sort_aggregators(bank, round_trips, parents, NEAR_MARGIN_SECONDS)[:1]
+    others = {name: seconds for name, seconds in round_trips.items() if name not in first}
+    return first + _sort_aggregators(bank, others, parents, FALLBACK_MARGIN_SECONDS)
+
+
+def _sort_aggregators(
+    bank: str,
+    round_trips: Mapping[str, float | None],
+    parents: Mapping[str, str | None],
+    margin_seconds: float,
+) -> list[str]:
     shortest = min((seconds for seconds in round_trips.values() if seconds is not None), default=0.0)
-    near_seconds = NEAR_FACTOR * shortest + NEAR_MARGIN_SECONDS
+    near_seconds = NEAR_FACTOR * shortest + margin_seconds
     child_counts = Counter(parents.values())
     return sorted(
         round_trips,

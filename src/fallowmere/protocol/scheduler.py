@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 
+from fallowmere.protocol.accounts import get_statement_size
 from fallowmere.protocol.actions import Outbox, Suspension, WriteEntry
 from fallowmere.protocol.ledger import Ledger, LedgerEntry, OpenAttempt
 from fallowmere.protocol.membership import Member, Membership
@@ -21,6 +22,8 @@ TAKEOVER_WAIT_SECONDS = 2.0
 RESTART_WAIT_SECONDS = 4.5
 # If the banks of a suspended aggregator have not made a quorum elsewhere after this long, it is used again.
 MAX_SUSPENDED_STALL_SECONDS = 5.0
+# An entry takes no further statement beyond this size. Its grants and a commit record share the same write.
+MAX_ENTRY_STATEMENT_BYTES = 500_000
 
 
 class Scheduler:
@@ -88,14 +91,17 @@ class Scheduler:
 
     def suspend_aggregator(self, name: str, cause: str, now: float, is_relay_only: bool = False) -> None:
         """Stop using the aggregator `name` for a while; with `is_relay_only`, only for others' sums."""
-        if member := self.membership.members.get(name):
-            (member.relay_suspension if is_relay_only else member.suspension).start(cause, now)
+        member = self.membership.members.get(name)
+        exclusion = member and (member.relay_suspension if is_relay_only else member.suspension)
+        # Each concurrent run may report the same fault, which must not lengthen the suspension.
+        if exclusion and now >= exclusion.ends_at:
+            exclusion.start(cause, now)
             self._suspended_at = now
             self.outbox.actions.append(Suspension(name, cause, is_relay_only))
 
     def suspend_lagging_aggregators(self, now: float) -> None:
         """Suspend the aggregators that have acknowledged directives late for too long."""
-        for name in self.membership.record_lags(now):
+        for name in self.membership.record_lags(self.ledger.open_grants, now):
             self.suspend_aggregator(name, "its link to the leader is slower than the others'", now)
 
     def observe_stall(self, opened_at: float, lacks_banks_since: float | None, now: float) -> None:
@@ -108,7 +114,7 @@ class Scheduler:
         if lacks_banks_since is not None and not self._suspended_at <= lacks_banks_since <= now:
             return
         if now > max(self._suspended_at, opened_at) + MAX_SUSPENDED_STALL_SECONDS:
-            self.membership.end_suspensions()
+            self.membership.end_suspensions(now)
 
     # The ledger
 
@@ -171,7 +177,7 @@ class Scheduler:
             attempt=attempt.attempt if attempt else 0,
             grants=grants,
             grant_seconds=grant_seconds,
-            statements=self._find_new_statements(),
+            statements=_limit_statements(self._find_new_statements()),
             open_attempts=ledger.list_open_attempts(attempt),
         )
         is_abort = (
@@ -195,3 +201,13 @@ class Scheduler:
             if (statement := member.report.statement)
             and statement.number > self.ledger.get_statement_number(statement.incarnation)
         )
+
+
+def _limit_statements(statements: tuple[Statement, ...]) -> tuple[Statement, ...]:
+    """Return those of `statements` that one entry takes. The aggregators repeat the others."""
+    byte_count = 0
+    for index, statement in enumerate(statements):
+        if byte_count > MAX_ENTRY_STATEMENT_BYTES:
+            return statements[:index]
+        byte_count += get_statement_size(statement)
+    return statements

@@ -31,6 +31,8 @@ FIXED_COHORT_FORMAT_VERSION = 4
 # Leaves room for 30% dropout plus its sampling variation.
 DEFAULT_QUORUM_FRACTION = 0.6
 MAX_TIMEOUT_DOUBLINGS = 4
+# A grant lasts for at most one budget window, or this long if that is more.
+LONG_GRANT_SECONDS = 600.0
 # An algorithm that detects convergence reports this metric in every round, as 0 or 1.
 CONVERGED_METRIC = "converged"
 # Reported before a round of an evaluation: the number of models that each bank then scores.
@@ -137,9 +139,17 @@ class Policy(Struct, frozen=True, kw_only=True):
         """Whether more banks can be selected to make up for stragglers."""
         return self.bank_count > self.cohort_size
 
-    def get_grant_lifetime(self, attempt: int) -> float:
-        """Return the seconds for which a grant of `attempt` is valid: about until it would be stale."""
+    def get_payload_lifetime(self, attempt: int) -> float:
+        """Return the seconds after which a payload of `attempt` is about to be stale."""
         return self.get_timeout(attempt) * (self.staleness_limit + 1)
+
+    def get_grant_lifetime(self, attempt: int) -> float:
+        """Return the seconds for which a grant of `attempt` is valid.
+
+        A lost grant is charged for this long and one window, in the budget that all runs share. So the run's
+        settings raise it only to a limit. A bank that takes longer sends its payload under another grant.
+        """
+        return min(self.get_payload_lifetime(attempt), max(self.window_seconds, LONG_GRANT_SECONDS))
 
     def is_final_round(self, round_number: int, metrics: Mapping[str, float]) -> bool:
         """Return whether the run ends with round `round_number`, whose merge reported `metrics`."""

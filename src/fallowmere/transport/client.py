@@ -69,6 +69,7 @@ def create_session(
     timeout: aiohttp.ClientTimeout = DEFAULT_TIMEOUT,
     raises_refusals: bool = False,
     context: ssl.SSLContext | None = None,
+    resolver: FallbackResolver | None = None,
 ) -> aiohttp.ClientSession:
     """Return a session that talks only to servers with `server_role`.
 
@@ -79,6 +80,7 @@ def create_session(
         on_receive: With `on_bytes_sent`, is called with the size of each read.
         raises_refusals: Apply `raise_for_refusal` to every response, such as that to a WebSocket handshake.
         context: The result of `create_client_context`, if several sessions share it.
+        resolver: Keeps the addresses of the hosts, if the caller also connects to them without the session.
     """
 
     def create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -94,7 +96,7 @@ def create_session(
     connector = _Connector(
         ssl=context or create_client_context(credentials, server_role),
         socket_factory=create_socket,
-        resolver=FallbackResolver(),
+        resolver=resolver or FallbackResolver(),
         # The client must close first: a request on a connection that the server just closed would fail.
         keepalive_timeout=0.9 * IDLE_TIMEOUT_SECONDS,
         limit=0,

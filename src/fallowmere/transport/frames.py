@@ -17,7 +17,8 @@ from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 MAX_FRAME_BYTES = WRITE_CHUNK_BYTES + 1024
 # The content of a pong with which an aggregator tells a bank how many frames and bytes it has received.
 UPLINK_COUNTS = struct.Struct("<QQ")
-_TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
+# The fields `tcpi_bytes_acked` and `tcpi_bytes_received`.
+_TCP_INFO_BYTE_COUNTS = struct.Struct("120xQQ")
 
 WebSocket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
 _Message = TypeVar("_Message")
@@ -47,11 +48,16 @@ def decode_frame(frame: aiohttp.WSMessage, decoder: msgspec.msgpack.Decoder[_Mes
 
 def count_received_bytes(socket: WebSocket) -> int:
     """Return the kernel's count of the bytes that have arrived, or 0 once the connection is closed."""
+    return count_transferred_bytes(socket)[1]
+
+
+def count_transferred_bytes(socket: WebSocket) -> tuple[int, int]:
+    """Return the count of the bytes that the peer's kernel has acknowledged, and `count_received_bytes`."""
     connection = socket.get_extra_info("socket")
     if connection is None or connection.fileno() < 0:
-        return 0
-    tcp_info = connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO_BYTES_RECEIVED.size)
-    return int(_TCP_INFO_BYTES_RECEIVED.unpack(tcp_info)[0])
+        return 0, 0
+    tcp_info = connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO_BYTE_COUNTS.size)
+    return _TCP_INFO_BYTE_COUNTS.unpack(tcp_info)
 
 
 def split_chunks(buffer: Buffer, is_last: bool = True) -> Iterator[Chunk]:
