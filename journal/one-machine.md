@@ -66,3 +66,7 @@ deployment runtime, so its times are a lower bound. Fallowmere's banks train, ov
 | SecAgg+, the whole model | 5,400,000 | 40.8, 37.9, 38.7 | 3.3 to 3.6 |
 
 Consortia of under 200 banks have a smaller network. On an idle machine, before the trees' kernels were ported from numba, it scored 3.4M to 3.6M rows a second on 81M rows of 17 columns, and 1.8M to 1.9M with 182 trees.
+
+## The speed work did not slow this job
+
+`915eace` and `16a64fb`, alternately on 32 idle AMD EPYC cores, with 240 banks of the same generator settings: 233, 211 and 220 s against 193, 188 and 189 s. The mean AP was 0.210 for both.

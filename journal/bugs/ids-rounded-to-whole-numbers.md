@@ -10,6 +10,9 @@
 
 **What failed.** That test alone would refuse Snowflake ids, whose low 12 bits are mostly 0, and times in nanoseconds. Rounded ids also vary in the mantissa's last bit and in their last digit, so both are required.
 
-**Cost.** Exact ids between 2^53 and 2^54 that are all even are refused; nothing tells them from rounded ones. A few rows, as in one call of the scorer, are never refused.
+**Gaps.** An independent tester (a model) had rounded ids accepted as Parquet decimals, as JavaScript's shortest forms such as `1000000000000000100`, and beside one placeholder 2^63 - 1.
+All three are now refused. Tolerating any few misfits was rejected: ids with a sequence number that is mostly 0 would then be refused.
 
-**Test.** `test_rounded_ids_without_a_fraction_are_refused`, `test_exact_long_ids_are_accepted`.
+**Cost.** Exact ids between 2^53 and 2^54 that are all even are refused, and so are ids of 63 bits with exactly 10 low bits of 0, as that tester showed. Nothing tells them from rounded ones, and the message proposes a prefix. A few rows, as in one call of the scorer, are never refused.
+
+**Test.** `test_rounded_ids_without_a_fraction_are_refused`, `test_rounded_ids_of_other_forms_are_refused`, `test_exact_long_ids_are_accepted`.

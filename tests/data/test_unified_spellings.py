@@ -172,8 +172,50 @@ def test_rounded_ids_without_a_fraction_are_refused(tmp_path, ids, is_text, read
         [value << 16 | 256 for value in draw_long_ids(2**44)],
         [value * 10**8 for value in draw_long_ids(12 * 10**9)],
         [2**60, 2**60 + 256, 2**60 + 512],
+        [value * 100 for value in draw_long_ids(10**16)],
+        [value * 1000 for value in draw_long_ids(12 * 10**14)],
+        [
+            value << 22 | index % 1024 << 10 | (index == 50)
+            for index, value in enumerate(draw_long_ids(2**40))
+        ],
     ],
-    ids=["random", "cards", "snowflake", "constant_suffix", "nanoseconds", "few"],
+    ids=[
+        "random",
+        "cards",
+        "snowflake",
+        "constant_suffix",
+        "nanoseconds",
+        "few",
+        "ticks",
+        "microseconds",
+        "sequence",
+    ],
 )
 def test_exact_long_ids_are_accepted(tmp_path, ids, is_text):
     assert len(read_id_column(tmp_path, ids, is_text, encode_categories)[0]) == len(ids)
+
+
+ROUNDED_IDS = [float(value) for value in range(10**18, 10**18 + 100_000, 101)]
+
+
+@pytest.mark.parametrize("read", ID_READERS)
+@pytest.mark.parametrize(
+    "ids",
+    [
+        pa.array(map(Decimal, ROUNDED_IDS), pa.decimal128(38, 0)),
+        pa.array([f"{value:.0f}".encode() for value in ROUNDED_IDS]),
+        pa.array([f"{Decimal(repr(value)):f}" for value in ROUNDED_IDS]),
+        pa.array([int(Decimal(repr(float(value)))) for value in draw_long_ids(4 * 10**18)]),
+        pa.array([2**63 - 1, 10**18 - 1, *map(int, ROUNDED_IDS)]),
+    ],
+    ids=["decimal", "bytes", "shortest_text", "shortest_integer", "placeholders"],
+)
+def test_rounded_ids_of_other_forms_are_refused(tmp_path, ids, read):
+    with pytest.raises(InputError, match="float64 rounds ids"):
+        read_id_column(tmp_path, ids, False, read)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="rounded ids have the same values")
+def test_exact_ids_whose_constant_bits_are_those_that_float64_lacks_are_accepted(tmp_path):
+    ids = [value << 22 | index % 1024 << 10 for index, value in enumerate(draw_long_ids(2**40))]
+    assert len(read_id_column(tmp_path, ids, False, encode_categories)[0]) == len(ids)

@@ -14,11 +14,11 @@ from fallowmere.data.formats.tables import Batch
 from fallowmere.data.rows import ROUNDED_NULL_CODES, Spelling, hash_category
 from fallowmere.data.values.categories import (
     check_float_texts,
-    check_rounded_integers,
     format_categories,
     is_uuid_type,
 )
 from fallowmere.data.values.migration import format_version_one_categories
+from fallowmere.data.values.rounded_ids import check_rounded_integers
 from fallowmere.data.values.spellings import convert_times_to_utc, remove_format_characters, unify_spellings
 from fallowmere.data.values.text_numbers import TextValueError, parse_numbers
 from fallowmere.errors import InputError

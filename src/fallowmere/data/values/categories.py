@@ -7,7 +7,6 @@ from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from fallowmere.data.values.column_scans import find_matches, is_text_type
 from fallowmere.data.values.text_numbers import (
@@ -28,20 +27,17 @@ _SCIENTIFIC = re.compile(r"-?\d(\.\d+[eE][-+]?|[eE][-+])0?\d\d?", re.ASCII)
 _SPREADSHEET_ROUNDING = re.compile(r"\d(\.\d{1,5})?E\+(1[1-9]|[2-9]\d)")
 # What `%g` and `%e` write. A short form of a small number, such as 2.5e+07, is a round value and no id.
 _PRINTF_FORM = re.compile(r"-?\d\.(\d{5,}[eE]\+\d\d|\d+[eE]\+(1[1-9]|[2-9]\d))", re.ASCII)
-_MAX_EXACT_FLOAT = 2**53
+MAX_EXACT_FLOAT = 2**53
 _LONG_WHOLE_NUMBER = r"^ *-?[1-9]\d{15,}[.,]0+ *$"
 _ABOVE_MAX_EXACT_FLOAT = "|".join(
-    rf"{str(_MAX_EXACT_FLOAT)[:index]}[{int(digit) + 1}-9]\d{{{14 - index}}}"
-    for index, digit in enumerate(str(_MAX_EXACT_FLOAT)[:-1])
+    rf"{str(MAX_EXACT_FLOAT)[:index]}[{int(digit) + 1}-9]\d{{{14 - index}}}"
+    for index, digit in enumerate(str(MAX_EXACT_FLOAT)[:-1])
     if digit != "9"
 )
-# No float64 above `_MAX_EXACT_FLOAT` is odd.
+# No float64 above `MAX_EXACT_FLOAT` is odd.
 _LONG_ODD_NUMBER = rf"^-?([1-9]\d{{15,}}|{_ABOVE_MAX_EXACT_FLOAT})[13579][.,]0+$"
-# Exact ids pass the test for rounded ones with a probability of 2 to the minus this. It reads so many ids.
-_MIN_ROUNDING_BIT_COUNT, _MAX_TESTED_ID_COUNT = 40, 256
-_MIN_PARITY_COUNT = 2
 _ROUNDED_FLOAT_MESSAGE = (
-    f"an id exported as an integer or text, since float64 rounds ids above {_MAX_EXACT_FLOAT}"
+    f"an id exported as an integer or text, since float64 rounds ids above {MAX_EXACT_FLOAT}"
 )
 IPV4_ADDRESS = re.compile(r"(25[0-5]|2[0-4]\d|1?\d?\d)(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3}", re.ASCII)
 # Digits with thousands points that are no IPv4 address.
@@ -127,9 +123,9 @@ def _normalize_text(index: int, text: str, name: str, marks: DecimalMarks | None
         if _PRINTF_FORM.fullmatch(text):
             _check_digit_count(index, Decimal(text), name, marks)
     if _SCIENTIFIC.fullmatch(text):
-        if abs(Decimal(text)) > _MAX_EXACT_FLOAT:
+        if abs(Decimal(text)) > MAX_EXACT_FLOAT:
             raise TextValueError(
-                index, f"an id without an exponent, since float64 rounds ids above {_MAX_EXACT_FLOAT}"
+                index, f"an id without an exponent, since float64 rounds ids above {MAX_EXACT_FLOAT}"
             )
         text = f"{Decimal(text):f}"
     return trim_fraction(text)
@@ -153,44 +149,9 @@ def check_float_texts(values: pa.Array, name: str, marks: DecimalMarks) -> None:
 
 def _check_float_text(index: int, value: Decimal, name: str, marks: DecimalMarks) -> None:
     """Raise if `value` may be a rounded float64, unless the column `name` has an id that cannot be one."""
-    is_large_float = abs(value) > _MAX_EXACT_FLOAT and float(value) == value
+    is_large_float = abs(value) > MAX_EXACT_FLOAT and float(value) == value
     if is_large_float and not marks.has_value(name, _LONG_ODD_NUMBER):
         raise TextValueError(index, _ROUNDED_FLOAT_MESSAGE)
-
-
-def check_rounded_integers(values: pa.Array) -> None:
-    """Raise `TextValueError` if the distinct `values` above 2^53 are all float64 values, and so were rounded.
-
-    Ids with constant low bits or round digits, such as Snowflake ids and times, also fit a float64. Only
-    rounded ones vary in the last bit of its mantissa and in their last digits.
-    """
-    if len(values) < 2 * _MIN_PARITY_COUNT or not (indices := _find_long_integers(values)):
-        return
-    ids = {index: abs(int(values[index].as_py())) for index in indices}
-    ids = {index: value for index, value in ids.items() if value > _MAX_EXACT_FLOAT}
-    if any(float(value) != value for value in ids.values()) or not any(value % 10 for value in ids.values()):
-        return
-    lost_bit_counts = {value: value.bit_length() - 53 for value in ids.values()}
-    odd_count = sum(value >> count & 1 for value, count in lost_bit_counts.items())
-    if (
-        sum(lost_bit_counts.values()) >= _MIN_ROUNDING_BIT_COUNT
-        and min(odd_count, len(lost_bit_counts) - odd_count) >= _MIN_PARITY_COUNT
-    ):
-        raise TextValueError(min(ids), f"{_ROUNDED_FLOAT_MESSAGE}, as it has done to those of this column")
-
-
-def _find_long_integers(values: pa.Array) -> list[int]:
-    """Return the indices of the first `values` that are integers near 2^53 or above it."""
-    if values.type in (pa.int64(), pa.uint64()):
-        is_long = pc.greater_equal(pc.abs(values.cast(pa.float64(), safe=False)), _MAX_EXACT_FLOAT)
-    elif values.type in (pa.string(), pa.large_string()):
-        if (pc.max(pc.binary_length(values)).as_py() or 0) < len(str(_MAX_EXACT_FLOAT)):
-            return []
-        is_long = pc.match_substring_regex(values, r"^ *-?(9\d{15}|[1-9]\d{16,37}) *$")
-    else:
-        return []
-    indices: list[int] = pc.indices_nonzero(is_long)[:_MAX_TESTED_ID_COUNT].to_pylist()
-    return indices
 
 
 def trim_fraction(text: str) -> str:
