@@ -14,6 +14,8 @@ from fallowmere.replication.mirror import MIRROR_FILE_NAME, STAGED_FILE_NAME, Mi
 
 ARCHIVE_DIRECTORY_NAME = "abandoned"
 _INCOMPLETE_NAME = ".incomplete"
+# Without these files, a restored directory would not know its coordinators, nor that it is a copy.
+_METADATA_PATTERNS = ("[!.]*.json", "*.verified")
 
 
 def write_archive(state_directory: Path, mirror: Mirror, digests: Iterable[str]) -> None:
@@ -30,7 +32,8 @@ def write_archive(state_directory: Path, mirror: Mirror, digests: Iterable[str])
             )
     sync_directory(directory / BLOB_DIRECTORY_NAME)
     mirror.copy_database(directory / MIRROR_FILE_NAME)
-    for name in (STAGED_FILE_NAME, COMMIT_FILE_NAME):
+    metadata_names = [path.name for pattern in _METADATA_PATTERNS for path in state_directory.glob(pattern)]
+    for name in (STAGED_FILE_NAME, COMMIT_FILE_NAME, *metadata_names):
         write_atomically(directory / name, (state_directory / name).read_bytes())
     number = max((int(path.name) for path in parent.iterdir() if path.name.isdecimal()), default=0) + 1
     path = directory.rename(parent / str(number))
