@@ -5,16 +5,23 @@ import errno
 import io
 import os
 import re
+import shutil
 import sqlite3
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
+from fallowmere.coordinator.parent_model import VERIFIED_RUN_FILE_NAME
+from fallowmere.coordinator.replica_set import REPLICA_SET_FILE_NAME
+from fallowmere.coordinator.revocations import INODE_FILE_NAME
 from fallowmere.errors import FallowmereError
 from fallowmere.hashing import compute_digest
 from fallowmere.protocol.records import encode_record
 from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication import mirror as mirror_module
+from fallowmere.replication.archive import write_archive
 from fallowmere.replication.blob_store import BATCH_BYTES, BlobStore
 from fallowmere.replication.commit_log import CommitLog, read_commits
 from fallowmere.replication.commit_records import COMMIT_RECORD_CODEC
@@ -24,6 +31,26 @@ from fallowmere.replication.mirror import Mirror, MirrorState
 from fallowmere.replication.reports import Watermark
 from fallowmere.replication.writes import StagedWrite, encode_write, split_chunks
 from tests.support.records import create_record
+
+_FSYNC_SOURCE = rb"""
+#include <stdio.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", descriptor);
+    return readlink(link, path, sizeof path - 1) < 0 || dprintf(1, "%s\n", path) < 0;
+}
+int fdatasync(int descriptor) { return fsync(descriptor); }
+"""
+# The last transaction is larger than the log at which SQLite would checkpoint by itself.
+_TRANSACTIONS_SCRIPT = """
+import pathlib, sys
+from fallowmere.replication.mirror import Mirror, Watermark
+mirror = Mirror(pathlib.Path(sys.argv[1]), None)
+for revision, size in enumerate((1, 1, 5_000_000), 1):
+    mirror.apply_changes(Watermark(1, revision), {"key": bytes(size)})
+    print("COMMITTED", flush=True)
+"""
 
 
 def create_chain(count):
@@ -53,6 +80,28 @@ async def store(tmp_path):
     await store.open()
     yield store
     await disk.close()
+
+
+def test_abandoned_copy_has_the_files_that_a_restore_needs(tmp_path):
+    names = [REPLICA_SET_FILE_NAME, INODE_FILE_NAME, VERIFIED_RUN_FILE_NAME]
+    write_log(tmp_path, create_chain(2)).close()
+    for name in names:
+        (tmp_path / name).write_text(name)
+    write_archive(tmp_path, Mirror(tmp_path, COMMIT_RECORD_CODEC), [])
+    assert [(tmp_path / "abandoned" / "1" / name).read_text() for name in names] == names
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="counting SQLite's fsyncs needs a C compiler")
+def test_transaction_of_the_mirror_fsyncs_its_log_and_then_its_database_once(tmp_path):
+    library_path = tmp_path / "print_fsyncs.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-o", library_path, "-"], input=_FSYNC_SOURCE, check=True
+    )
+    output = subprocess.check_output(
+        [sys.executable, "-c", _TRANSACTIONS_SCRIPT, tmp_path], env={**os.environ, "LD_PRELOAD": library_path}
+    )
+    for paths in output.decode().split("COMMITTED")[-3:-1]:
+        assert [Path(path).name for path in paths.split()] == ["mirror.sqlite-wal", "mirror.sqlite"]
 
 
 def test_mirror_survives_a_restart(tmp_path):

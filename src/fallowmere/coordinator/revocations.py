@@ -70,6 +70,12 @@ def merge_reports(
     return frozenset[int]().union(*(report.serials for report in accepted))
 
 
+def _update_file(path: Path, content: bytes) -> None:
+    """Write `content` unless `path` has it. Slow fsyncs in the event loop look like a failure."""
+    if not path.exists() or path.read_bytes() != content:
+        write_atomically(path, content)
+
+
 async def _log_wait_reason() -> None:
     await asyncio.sleep(LOG_DELAY_SECONDS)
     log_event("gate_waiting", reason=WAIT_REASON)
@@ -116,8 +122,7 @@ class RevocationRecovery:
         self.is_waiting, self._is_complete = False, True
         self._write_host_copy()
         try:
-            if not self._inode_path.exists() or self._inode_path.read_bytes() != self._read_inodes():
-                write_atomically(self._inode_path, self._read_inodes())
+            _update_file(self._inode_path, self._read_inodes())
         except OSError as error:
             log_event("revocations_not_stored", error=str(error))
 
@@ -182,7 +187,7 @@ class RevocationRecovery:
             return
         try:
             self._host_copy_path.parent.mkdir(parents=True, exist_ok=True)
-            write_atomically(self._host_copy_path, encode_revocation_list(self._node.revocations.serials))
+            _update_file(self._host_copy_path, encode_revocation_list(self._node.revocations.serials))
         except OSError as error:
             log_event("revocations_not_stored", error=str(error))
             with suppress(OSError):

@@ -89,7 +89,7 @@ class BlobStore:
                 await asyncio.shield(pending)
                 pending = asyncio.ensure_future(self._disk.run_parallel(writer.write_chunks, batch))
             await asyncio.shield(pending)
-            pending = asyncio.ensure_future(self._disk.run_parallel(self._publish_blob, writer, digest))
+            pending = asyncio.ensure_future(self._disk.run_sync(self._publish_blob, writer, digest))
             await asyncio.shield(pending)
         finally:
             await asyncio.shield(self._close_writer(writer, pending))

@@ -120,6 +120,10 @@ class CommitLog:
             self._checkpoints.write_due_checkpoints(self.index)
         return len(records)
 
+    def is_durable(self, index: int) -> bool:
+        """Return whether the records up to `index` are fsynced."""
+        return self._synchronized_tail is not None and self._synchronized_tail.index >= index
+
     def synchronize(self) -> None:
         """Make the appended records durable."""
         if (tail := self.index.tail) is not self._synchronized_tail:

@@ -15,6 +15,8 @@ from fallowmere.hashing import Buffer
 from fallowmere.replication.errors import StorageError
 
 BLOB_THREAD_COUNT = 8
+# Concurrent fsyncs share the disk's flushes, so a replica with a slow disk catches up that much sooner.
+SYNC_THREAD_COUNT = 32
 STALL_SECONDS = 20.0
 
 _Result = TypeVar("_Result")
@@ -44,6 +46,7 @@ class Disk:
         self._ordered_executor = ThreadPoolExecutor(1, "replica-metadata")
         self._log_executor = ThreadPoolExecutor(1, "replica-log")
         self._parallel_executor = ThreadPoolExecutor(BLOB_THREAD_COUNT, "replica-blobs")
+        self._sync_executor = ThreadPoolExecutor(SYNC_THREAD_COUNT, "replica-sync")
 
     @property
     def is_stalled(self) -> bool:
@@ -68,6 +71,10 @@ class Disk:
         """Call `function` on one of the threads for blobs."""
         return await self._run_in_executor(self._parallel_executor, partial(function, *arguments))
 
+    async def run_sync(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
+        """Call `function`, which only waits for fsyncs, beside all other operations."""
+        return await self._run_in_executor(self._sync_executor, partial(function, *arguments))
+
     async def raise_on_failure(self) -> None:
         """Raise `StorageError` as soon as any operation has failed."""
         await self._failed.wait()
@@ -76,7 +83,12 @@ class Disk:
     async def close(self) -> None:
         """Refuse further operations, and wait for those that are running."""
         self._failure_message = self._failure_message or f"the replica in {self.directory} has stopped"
-        for executor in (self._ordered_executor, self._log_executor, self._parallel_executor):
+        for executor in (
+            self._ordered_executor,
+            self._log_executor,
+            self._parallel_executor,
+            self._sync_executor,
+        ):
             await asyncio.to_thread(executor.shutdown)
 
     async def _run_in_executor(

@@ -43,6 +43,7 @@ _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
+PRAGMA wal_autocheckpoint = 0;
 PRAGMA secure_delete = ON;
 CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS metadata (id INTEGER PRIMARY KEY, state BLOB NOT NULL, checksum TEXT NOT NULL);
@@ -166,12 +167,17 @@ class Mirror:
             MIRROR_FORMAT_VERSION, state.promised_generation, state.watermark, state.summary.is_log_ahead
         )
         encoded_state = msgspec.json.encode(metadata)
+        # The checkpoint fsyncs the write-ahead log and then the database. The commit would add two fsyncs.
+        self._connection.execute("PRAGMA synchronous = OFF")
         with self._connection:
             yield
             checksum = _compute_checksum(self._entries_checksum, encoded_state)
             self._connection.execute("REPLACE INTO metadata VALUES (0, ?, ?)", (encoded_state, checksum))
+        self._connection.execute("PRAGMA synchronous = FULL")
         # A backup that omits the write-ahead log is then complete.
-        self._connection.execute("PRAGMA wal_checkpoint").fetchall()
+        is_blocked, frame_count, copied_count = self._connection.execute("PRAGMA wal_checkpoint").fetchone()
+        if is_blocked or copied_count < frame_count:
+            raise sqlite3.OperationalError(f"the checkpoint of {self._path} is blocked")
         self._publish_state(state)
 
     def _add_summary(self, state: MirrorState) -> MirrorState:

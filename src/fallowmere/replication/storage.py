@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from fallowmere.concurrency import open_task_group
 from fallowmere.files import write_atomically
 from fallowmere.hashing import Buffer
 from fallowmere.protocol.settings import RetentionSettings
@@ -23,7 +24,7 @@ from fallowmere.replication.ports import Storage
 from fallowmere.replication.reports import Lineage, Watermark
 from fallowmere.replication.state_chain import read_snapshot, write_snapshot
 from fallowmere.replication.witness import Witness
-from fallowmere.replication.writes import DATA_PREFIX, Changes, StagedWrite
+from fallowmere.replication.writes import DATA_PREFIX, HEAD_KEY, Changes, StagedWrite
 
 PROBE_FILE_NAME = "probe.bin"
 ABSENT_FILE_NAME = "absent-blobs.json"
@@ -88,8 +89,14 @@ class _FileStorage:
         return await self._disk.run_ordered(self._mirror.stage_write, write, encoded)
 
     async def apply_changes(self, watermark: Watermark, changes: Changes) -> None:
-        await self._disk.run_ordered(self._log.synchronize)
-        await self._disk.run_ordered(self._mirror.apply_changes, watermark, changes)
+        if (head := changes.get(HEAD_KEY)) and not self._log.is_durable(
+            self.codec.decode_entry(head).index - 1
+        ):
+            await self._disk.run_sync(self._log.synchronize)
+        # Only the next head needs the log's later records, so their fsync overlaps the mirror's.
+        async with open_task_group() as tasks:
+            tasks.create_task(self._disk.run_sync(self._log.synchronize))
+            await self._disk.run_ordered(self._mirror.apply_changes, watermark, changes)
         if any(key.startswith(DATA_PREFIX + EXPIRY_PREFIX) for key in changes):
             await self._set_expiries(await self._disk.run_ordered(_read_expiries, self._mirror))
 
