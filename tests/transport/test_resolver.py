@@ -32,3 +32,19 @@ def test_known_host_keeps_its_address_until_a_slow_lookup_has_the_next():
             await asyncio.sleep(6.0)
 
     run_virtually(resolve_hosts(), 0)
+
+
+def test_address_that_one_session_knows_serves_another_session_and_port():
+    async def resolve_hosts():
+        async def get_addresses(_host, port, **_):
+            await asyncio.sleep(5.0)
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("192.0.2.1", port))]
+
+        asyncio.get_running_loop().getaddrinfo = get_addresses
+        await FallbackResolver().resolve("shared-host", 1)
+        start_time = get_loop_time()
+        (address,) = await FallbackResolver().resolve("shared-host", 2)
+        assert (address["host"], address["port"]) == ("192.0.2.1", 2)
+        assert get_loop_time() - start_time < 2 * LOOKUP_WAIT_SECONDS
+
+    run_virtually(resolve_hosts(), 0)
