@@ -5,10 +5,13 @@ import pytest
 from fallowmere.replication.election.ranking import (
     Handover,
     can_lead,
+    choose_raft_term,
     choose_successor,
     find_leader,
+    get_candidate_rank,
     get_claim_rank,
     is_handover_confirmed,
+    is_probe_due,
 )
 from fallowmere.replication.health import FOLLOWER_TRIAL_TIMEOUT_SECONDS, LEADER_TRIAL_TIMEOUT_SECONDS
 from fallowmere.replication.reports import Health, Phase, ProbeRequest, ProbeResult, ReplicaReport, Timings
@@ -115,6 +118,39 @@ def test_one_probe_never_moves_the_leadership():
     own = create_report("a", health=Health(timings))
     handover = choose_successor(own, ProbeResult(request, timings), [peer])
     assert (is_handover_confirmed([handover]), is_handover_confirmed([handover] * 2)) == (False, True)
+
+
+def test_handover_over_long_links_must_save_several_round_trips():
+    handovers = [Handover("b", "", 1.0)] * 2
+    assert (is_handover_confirmed(handovers, 0.03), is_handover_confirmed(handovers, 2.0)) == (True, False)
+
+
+def test_transfer_within_a_round_trip_neither_starts_a_probe_nor_moves_the_leadership():
+    slow, fast = Timings(transfer=0.4, round_trip=2.0), Timings(transfer=0.005, round_trip=2.0)
+    request = ProbeRequest("id", 5, 1000)
+    own = create_report("a", health=Health(slow))
+    peer = create_report("b", health=Health(fast), probe_result=ProbeResult(request, fast))
+    assert not is_probe_due(own, [peer], Timings())
+    assert choose_successor(own, ProbeResult(request, slow), [peer]) is None
+
+
+def test_round_trip_behind_an_accepted_transfer_starts_no_probe():
+    own = create_report("a", health=Health(Timings(transfer=0.9, round_trip=0.055)))
+    peer = create_report("b", health=Health(Timings(round_trip=0.005)))
+    assert not is_probe_due(own, [peer], Timings(transfer=0.8, round_trip=0.005))
+
+
+def test_member_asks_for_votes_only_if_a_majority_sees_no_raft_leader():
+    own = create_report("b")
+    assert get_candidate_rank(own, [create_report("c", sees_etcd_leader=True)], 3) is None
+    assert get_candidate_rank(own, [create_report("a", phase=Phase.JOINING)], 3) == 0
+    assert get_candidate_rank(own, [create_report("c", is_leading=True)], 3) == 1
+
+
+def test_replicas_choose_distinct_terms_beyond_every_reported_one():
+    reports = [create_report(name, raft_term=term) for name, term in zip("abc", (2, 17, 9), strict=True)]
+    terms = {choose_raft_term(own, reports, "abc") for own in reports}
+    assert len(terms) == 3 and min(terms) > 18
 
 
 def test_later_epoch_identifies_the_leader():

@@ -11,11 +11,11 @@ import pytest
 from fallowmere.errors import FallowmereError
 from fallowmere.replication.binary import find_etcd, read_etcd_version
 from fallowmere.replication.errors import EtcdError
-from fallowmere.replication.etcd_client import EtcdClient
+from fallowmere.replication.etcd_client import EtcdClient, create_etcd_session
 from fallowmere.replication.member import MemberLauncher
 from fallowmere.replication.recovery import supervisor
 from tests.support.replica_cluster import provision_replicas
-from tests.support.replica_tasks import load_replica_node, run_replicas, wait_for_leader
+from tests.support.replica_tasks import load_replica_node, run_replicas, wait_for_leader, wait_until
 
 # Prints the version of etcd 3.7, refuses what that version has removed, and runs the installed etcd.
 _NEW_ETCD_SCRIPT = """#!{python}
@@ -76,6 +76,19 @@ async def test_revision_that_the_watch_skips_still_reaches_the_mirror(tmp_path, 
         assert await leadership.read_prefix("") == {"skipped": b"1", "next": b"2"}
 
 
+async def test_members_are_elected_on_request_within_their_election_timeout(tmp_path, monkeypatch):
+    # etcd allows at most 50 s.
+    for name in ("MIN", "MAX"):
+        monkeypatch.setattr(f"fallowmere.replication.member.{name}_ELECTION_TIMEOUT_SECONDS", 50.0)
+    async with run_replicas(tmp_path, provision_replicas(tmp_path, 3)) as replicas:
+        leader_name, _ = await wait_for_leader(replicas)
+        follower = next(replica for name, replica in replicas.items() if name != leader_name)
+        await follower._components._environment.etcd.start_election(1000)
+        await wait_until(
+            lambda: all(item.get_status().report.raft_term >= 1000 for item in replicas.values())
+        )
+
+
 async def test_start_that_keeps_failing_ends_the_replica_with_the_cause(tmp_path, monkeypatch):
     async def refuse_read(self):
         raise EtcdError("the read is refused")
@@ -112,12 +125,13 @@ async def read_member_error(directory, statement, body_error=None):
     (config,) = provision_replicas(directory, 1).coordinators
     node = load_replica_node(directory, config.name)
     node.state_directory.mkdir(parents=True, exist_ok=True)
-    launcher = MemberLauncher(node, write_failing_etcd(directory, statement), session=None)
-    with pytest.raises(EtcdError) as raised:
-        async with launcher.run_member(1, ()):
-            if body_error:
-                raise body_error
-            await asyncio.Event().wait()
+    async with create_etcd_session(node.etcd_credentials) as session:
+        launcher = MemberLauncher(node, write_failing_etcd(directory, statement), session)
+        with pytest.raises(EtcdError) as raised:
+            async with launcher.run_member(1, ()):
+                if body_error:
+                    raise body_error
+                await asyncio.Event().wait()
     return str(raised.value)
 
 
@@ -150,6 +164,7 @@ async def test_slow_lookup_lengthens_the_timeouts(tmp_path, monkeypatch):
     async def resolve_slowly(*_):
         await asyncio.sleep(0.7)
 
+    monkeypatch.setattr("fallowmere.replication.member.MIN_ELECTION_TIMEOUT_SECONDS", 0.5)
     own, peer, _ = provision_replicas(tmp_path, 3).coordinators
     node = load_replica_node(tmp_path, own.name)
     node.state_directory.mkdir(parents=True, exist_ok=True)

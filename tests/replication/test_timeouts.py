@@ -5,17 +5,20 @@ from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 from unittest import mock
 
+import pytest
 from aiohttp import web
 
 from fallowmere.concurrency import get_loop_time
 from fallowmere.replication.environment import _open_environment
 from fallowmere.replication.errors import EtcdError
 from fallowmere.replication.etcd_client import EtcdClient
+from fallowmere.replication.recovery.timeouts import MemberTimeouts
 from fallowmere.replication.reports import Watermark
 from fallowmere.replication.witness import get_witness_path
 from fallowmere.transport.server import serve
 from tests.simulation.consensus import Workload, check_scenario
 from tests.simulation.etcd_model import _ModelClient
+from tests.simulation.replicas import _ModelPeer
 from tests.simulation.scenario_steps import get_machines
 from tests.simulation.virtual_loop import run_virtually
 from tests.support.replica_cluster import provision_replicas
@@ -106,3 +109,45 @@ def test_large_write_commits_on_a_link_that_each_retry_occupies_again(monkeypatc
 
     monkeypatch.setattr(_ModelClient, "compare_and_swap", swap_over_slow_link)
     check_scenario(inject_faults, 1, 3, IdleWorkload)
+
+
+@pytest.mark.parametrize(("lookup_seconds", "expected"), [(0.0, [False, False, True]), (5.0, [True] * 3)])
+def test_timeout_of_a_start_follows_the_lookups_and_grows_until_it_suffices(lookup_seconds, expected):
+    async def start_members():
+        etcd, peers = SimpleNamespace(lookup_seconds=lookup_seconds), SimpleNamespace(slow_answer_seconds=0.0)
+        timeouts, results = MemberTimeouts(etcd, peers), []
+        for _ in range(3):
+
+            async def get_status(ready_time=get_loop_time() + 70.0):  # noqa: B008
+                await asyncio.sleep(1.0)
+                if get_loop_time() < ready_time:
+                    raise EtcdError("connection refused")
+
+            results.append(False)
+            with suppress(EtcdError):
+                await timeouts.retry_until_started(get_status)
+                results[-1] = True
+        assert results == expected
+
+    run_virtually(start_members(), 0)
+
+
+@pytest.mark.parametrize(("bytes_per_second", "expected_count"), [(1e6, 2), (1e9, 32)])
+def test_replica_downloads_many_blobs_at_once_only_if_the_link_has_room(bytes_per_second, expected_count):
+    async def inject_faults(replicas, workload, _):
+        counts, running = [], set()
+
+        async def read_blob(digest, _consume):
+            running.add(digest)
+            counts.append(len(running))
+            await asyncio.sleep(0.03 + len(running) * 300_000 / bytes_per_second)
+            running.remove(digest)
+
+        await workload.wait_for_recovery(round_count=3)
+        source, machine, _ = get_machines(replicas)
+        blobs = machine.replica._components.blobs
+        with mock.patch.object(_ModelPeer, "read_blob", staticmethod(read_blob)):
+            await asyncio.gather(*(blobs._request_blob(str(index), [source.name]) for index in range(200)))
+        assert max(counts[-20:]) == expected_count
+
+    check_scenario(inject_faults, 1)

@@ -12,11 +12,12 @@ from dataclasses import dataclass, field
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.replication.errors import EtcdError, MemberExitedError
 from fallowmere.replication.etcd_client import REQUEST_TIMEOUT_SECONDS
-from fallowmere.replication.member import REQUEST_ROUND_TRIP_COUNT
+from fallowmere.replication.member import MIN_ELECTION_TIMEOUT_SECONDS, REQUEST_ROUND_TRIP_COUNT
 from fallowmere.replication.ports import EtcdMember, MemberStatus
 from tests.simulation.virtual_loop import current_process
 
-ELECTION_TIMEOUT_SECONDS = 0.5
+# The share of requested elections that a member with a longer log refuses.
+LOST_ELECTION_RATE = 0.1
 RESOLUTION_TIMEOUT_SECONDS = 30.0
 _HEARTBEAT_SECONDS = 0.05
 
@@ -29,6 +30,8 @@ class _Member:
     is_learner: bool
     is_running: bool = False
     paused_until: float = 0.0
+    known_leader: "_Member | None" = None
+    leader_expiry_time: float = 0.0
     exited: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
@@ -40,12 +43,13 @@ class _Cluster:
     """One generation. `transactions[index]` has the changes of revision `index + 2`."""
 
     def __init__(self, links, rng):
-        self.extra_election_seconds = 0.0
         self.members = []
         self.entries = {}
         self.transactions = []
         self.changes = Signal()
         self.leader = None
+        self.term = 1
+        self._leaderless_until = 0.0
         self._is_electing = False
         self._links = links
         self._rng = rng
@@ -72,13 +76,54 @@ class _Cluster:
             return self.leader if is_reachable else None
         if not self._is_electing:
             self._is_electing = True
-            timeout_count = (self.leader is not None) + self._rng.random()
-            seconds = timeout_count * ELECTION_TIMEOUT_SECONDS + self.extra_election_seconds
-            self._links.schedule_call(seconds, self._elect_leader)
+            timeout_count = 1 + self._rng.random() if self.term > 1 else 0.01
+            self._links.schedule_call(timeout_count * MIN_ELECTION_TIMEOUT_SECONDS, self._elect_leader)
         return None
+
+    def get_status(self, member):
+        """A member names a leader that it has lost for an election timeout."""
+        if leader := self.find_leader(member):
+            member.known_leader = leader
+            member.leader_expiry_time = get_loop_time() + 1.5 * MIN_ELECTION_TIMEOUT_SECONDS
+        is_known = member.known_leader and get_loop_time() < member.leader_expiry_time
+        return MemberStatus(member.id, member.known_leader.id if is_known else 0, self.term)
+
+    def start_election(self, candidate, term):
+        """Depose the leader if `candidate` reaches any voter, and count the votes after a round trip."""
+
+        def count_votes():
+            if self.term == term and self._can_lead(candidate) and self._rng.random() > LOST_ELECTION_RATE:
+                self.leader = candidate
+
+        voters = self.list_followers(candidate)
+        if (
+            term <= self.term
+            or candidate not in self.members
+            or (self.count_required_followers() and not voters)
+        ):
+            return
+        self.term, self.leader = term, None
+        for member in (candidate, *voters):
+            member.known_leader = None
+        seconds = max(self.draw_majority_round_trip(candidate), self._leaderless_until - get_loop_time())
+        self._links.schedule_call(seconds, count_votes)
+
+    def depose_leader(self, election_seconds):
+        """Let the leader step down, and no election end within `election_seconds`."""
+        self.leader, self._leaderless_until = None, get_loop_time() + election_seconds
+        for member in self.members:
+            member.known_leader = None
+
+    def draw_majority_round_trip(self, leader):
+        delays = sorted(
+            self._links.draw_delay(leader.name, item.name) for item in self.list_followers(leader)
+        )
+        return 2 * max(delays[: self.count_required_followers()], default=0.0)
 
     def apply_changes(self, changes):
         changes = {key: value for key, value in changes.items() if value is not None or key in self.entries}
+        if not changes:
+            return self.revision
         self.transactions.append(changes)
         for key, value in changes.items():
             if value is None:
@@ -101,7 +146,7 @@ class _Cluster:
         self._is_electing = False
         candidates = list(filter(self._can_lead, self.members))
         if candidates and self.leader not in candidates:
-            self.leader = self._rng.choice(candidates)
+            self.leader, self.term = self._rng.choice(candidates), self.term + 1
 
     def _can_lead(self, member):
         is_voter = member in self.members and member.is_responsive and not member.is_learner
@@ -156,6 +201,7 @@ class ModelLauncher:
     def __init__(self, model, name):
         self._model = model
         self._name = name
+        self.lookup_seconds = 0.0
         self.version = model.versions.get(name, (3, 4))
 
     def get_client(self, name):
@@ -163,6 +209,12 @@ class ModelLauncher:
 
     def set_round_trip(self, seconds):
         self._model.min_timeouts[self._name] = REQUEST_ROUND_TRIP_COUNT * seconds
+
+    async def start_election(self, term):
+        member = self._model.running.get(self._name)
+        if member is None or not member.is_responsive:
+            raise EtcdError("connection refused, or the request timed out")
+        member.cluster.start_election(member, term)
 
     async def can_resolve(self, member):
         return member.name not in self._model.unresolvable_names
@@ -210,11 +262,9 @@ class _ModelClient:
         self._target = target
 
     async def get_status(self):
-        def get_status(member):
-            leader = member.cluster.find_leader(member)
-            return MemberStatus(member.id, leader.id if leader else 0)
-
-        return await self._call_method(get_status, needs_quorum=False, allows_learner=True)
+        return await self._call_method(
+            lambda member: member.cluster.get_status(member), needs_quorum=False, allows_learner=True
+        )
 
     async def list_members(self):
         return await self._call_method(lambda member: member.cluster.list_members(), needs_quorum=False)
@@ -313,16 +363,13 @@ class _ModelClient:
         def propose(member, reply):
             cluster, delay = member.cluster, self._links.draw_delay
             if leader := cluster.find_leader(member):
-                round_trips = sorted(
-                    2 * delay(leader.name, item.name) for item in cluster.list_followers(leader)
-                )
-                seconds = max(round_trips[: cluster.count_required_followers()], default=0.0)
+                seconds = cluster.draw_majority_round_trip(leader)
                 self._links.schedule_call(
                     seconds + 2 * delay(member.name, leader.name),
                     lambda: cluster.find_leader(leader) and run_operation(member, reply),
                 )
             elif cluster.leader is None and get_loop_time() < deadline:
-                # Before its first election a member holds proposals. Later it sends them to a dead leader.
+                # During an election a member holds proposals. Until then it sends them to a dead leader.
                 self._links.schedule_call(_HEARTBEAT_SECONDS, lambda: propose(member, reply))
 
         def handle_request(reply):

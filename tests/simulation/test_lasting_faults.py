@@ -79,3 +79,18 @@ def test_replica_whose_proposals_are_lost_gives_up_the_leadership(is_established
         await workload.wait_for_recovery(round_count=5)
 
     check_scenario(inject_faults)
+
+
+def test_replicas_elect_a_raft_leader_long_before_its_timeout():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        replicas.links.long_delay_rate = 0.0
+        (cluster,) = {member.cluster for member in replicas.etcd.running.values()}
+        lost_leader = cluster.leader
+        await replicas.kill_replica(lost_leader.name)
+        await asyncio.sleep(2.5)
+        assert cluster.leader not in (None, lost_leader)
+        replicas.start_replica(lost_leader.name)
+
+    check_scenario(inject_faults)

@@ -43,7 +43,7 @@ def test_generation_outlasts_a_long_raft_election_only_if_answers_are_slow(round
             replicas.links.round_trips[frozenset(pair)] = round_trip_seconds
         await asyncio.sleep(10.0)
         (cluster,) = {member.cluster for member in replicas.etcd.running.values()}
-        cluster.extra_election_seconds, cluster.leader = 5.0, None
+        cluster.depose_leader(5.25)
         await asyncio.sleep(10.0)
         await workload.wait_for_recovery(round_count=2)
         assert all((member.cluster is cluster) == is_kept for member in replicas.etcd.running.values())

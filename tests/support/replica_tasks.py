@@ -18,13 +18,14 @@ from tests.support.replica_cluster import WAIT_SECONDS
 from tests.support.replica_process import compact_chain
 
 
-def load_replica_node(directory, name):
-    return load_node(get_bundle_directory(directory, name), state_directory=directory / name)
+def load_replica_node(directory, name, listen_host=None):
+    bundle_directory = get_bundle_directory(directory, name)
+    return load_node(bundle_directory, state_directory=directory / name, listen_host=listen_host)
 
 
 @asynccontextmanager
-async def run_replica(directory, name):
-    node = load_replica_node(directory, name)
+async def run_replica(directory, name, listen_host=None):
+    node = load_replica_node(directory, name, listen_host)
     node.state_directory.mkdir(exist_ok=True)
     replica, app = create_replica(node, compact_chain), web.Application()
     add_peer_routes(app, replica)
@@ -36,11 +37,11 @@ async def run_replica(directory, name):
 
 
 @asynccontextmanager
-async def run_replicas(directory, run):
+async def run_replicas(directory, run, listen_host=None):
     """Yield the replicas by name, once all are serving."""
     async with AsyncExitStack() as stack:
         replicas = {
-            config.name: await stack.enter_async_context(run_replica(directory, config.name))
+            config.name: await stack.enter_async_context(run_replica(directory, config.name, listen_host))
             for config in run.coordinators
         }
         await wait_until(

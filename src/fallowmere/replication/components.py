@@ -39,7 +39,9 @@ class ReplicaComponents:
             signal,
             self.get_report,
         )
-        self.campaign = Campaign(self.peers, self.monitor, signal, self.get_report, self._create_leadership)
+        self.campaign = Campaign(
+            self.peers, self.monitor, self.supervisor.raft, signal, self.get_report, self._create_leadership
+        )
         self.service = PeerService(
             self.history, self.blobs, self.values, self.peers, self.monitor, signal, self.get_report
         )
@@ -97,7 +99,9 @@ class ReplicaComponents:
             is_leading=is_leading,
             sees_leader=is_leading or any(report.is_leading for report in self.peers.reports.values()),
             aggregator_distance=self.campaign.aggregator_distance,
-            is_etcd_leader=self.supervisor.member_status.is_leader,
+            is_etcd_leader=self.supervisor.raft.is_leader,
+            sees_etcd_leader=self.supervisor.raft.sees_leader,
+            raft_term=self.supervisor.raft.term,
             is_stable=self.campaign.is_stable,
             successor=self.campaign.successor,
             health=self.monitor.health,
@@ -115,7 +119,9 @@ class ReplicaComponents:
         is_handover_near = any(
             item.probe_request or item.successor for item in (own, *self.peers.reports.values())
         )
-        return own.phase is Phase.SERVING and own.sees_leader and not is_handover_near
+        return (
+            own.phase is Phase.SERVING and own.sees_leader and own.sees_etcd_leader and not is_handover_near
+        )
 
     def _create_leadership(self) -> Leadership:
         name = self._environment.name

@@ -91,9 +91,10 @@ class _MemberList(Struct, frozen=True):
     members: tuple[_Member, ...]
 
 
-class _Status(Struct, frozen=True):
+class _Status(Struct, frozen=True, rename={"term": "raftTerm"}):
     header: _Header
     leader: int = 0
+    term: int = 0
 
 
 def create_etcd_session(credentials: Credentials) -> aiohttp.ClientSession:
@@ -129,7 +130,7 @@ class EtcdClient:
     async def get_status(self) -> MemberStatus:
         """Return the member's local view of the leadership."""
         status = await self._send_request("maintenance/status", {}, _Status, REQUEST_TIMEOUT_SECONDS)
-        return MemberStatus(status.header.member_id, status.leader)
+        return MemberStatus(status.header.member_id, status.leader, status.term)
 
     async def write_changes(self, changes: Changes, timeout_seconds: float) -> None:
         """Apply `changes` in one unconditional transaction."""

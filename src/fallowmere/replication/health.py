@@ -9,9 +9,10 @@ import itertools
 import random
 import statistics
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.replication.errors import PeerError
@@ -29,8 +30,8 @@ PROBE_TRIAL_COUNT = 3
 PROBE_WORK_SECONDS = 0.015
 MAX_LINK_PROBE_BYTES = 512 << 10
 # TCP spreads a transfer that fills its congestion window over half a round trip, however fast the link is.
-# A larger first trial opens the window.
-WARM_UP_SIZE_FACTOR = 4
+# A larger trial opens the window. It would congest a link whose time is too long to have that cause.
+WARM_UP_SIZE_FACTOR, WARM_UP_ROUND_TRIP_COUNT = 4, 2
 # A shorter time is within the noise of a round trip, which scaling to a large round would multiply.
 MIN_LINK_PROBE_SECONDS = 0.005
 MAX_DISK_PROBE_BYTES = 4 << 20
@@ -142,7 +143,7 @@ class HealthMonitor:
 
         async with open_task_group() as tasks:
             link = tasks.create_task(self._probe_links(link_size, timeout_seconds))
-            disk = tasks.create_task(_time_trials(write_probe, timeout_seconds))
+            disk = tasks.create_task(_time_trials([write_probe] * PROBE_TRIAL_COUNT, timeout_seconds))
             cpu_seconds = await self._probe_cpu(timeout_seconds)
         timings = Timings(
             cpu=cpu_seconds,
@@ -175,14 +176,17 @@ class HealthMonitor:
 
         async def probe_link(name: str) -> float:
             round_trip = self._peers.get_current_round_trip(name)
-            sizes = itertools.chain([WARM_UP_SIZE_FACTOR * size], itertools.repeat(size))
             limit_seconds = timeout_seconds + _CONNECTION_ROUND_TRIP_COUNT * round_trip
+
+            async def time_transfers(*sizes: int) -> float:
+                trials = [partial(send_probe, name, byte_count) for byte_count in sizes]
+                return await _time_trials(trials, limit_seconds) - round_trip
+
             with suppress(PeerError):
-                return max(
-                    await _time_trials(lambda start: send_probe(name, next(sizes), start), limit_seconds)
-                    - round_trip,
-                    MIN_LINK_PROBE_SECONDS,
-                )
+                seconds = await time_transfers(size, size)
+                if MIN_LINK_PROBE_SECONDS < seconds < WARM_UP_ROUND_TRIP_COUNT * round_trip:
+                    seconds = min(seconds, await time_transfers(WARM_UP_SIZE_FACTOR * size, size))
+                return max(seconds, MIN_LINK_PROBE_SECONDS)
             return FOLLOWER_TRIAL_TIMEOUT_SECONDS
 
         # The leader's link is the suspect, so a follower uses it only if a majority needs it.
@@ -200,7 +204,7 @@ class HealthMonitor:
                 task.cancel()
 
 
-async def _time_trials(run_trial: _Trial, timeout_seconds: float) -> float:
+async def _time_trials(trials: Sequence[_Trial], timeout_seconds: float) -> float:
     """Return the duration of the fastest trial. The first one that times out is the last."""
     best_seconds, start_time = timeout_seconds, 0.0
 
@@ -212,7 +216,7 @@ async def _time_trials(run_trial: _Trial, timeout_seconds: float) -> float:
             deadline.reschedule(start_time + timeout_seconds)
 
     with suppress(TimeoutError):
-        for _ in range(PROBE_TRIAL_COUNT):
+        for run_trial in trials:
             async with asyncio.timeout(CONNECTION_TIMEOUT_SECONDS) as deadline:
                 await run_trial(start_clock)
             best_seconds = min(best_seconds, get_loop_time() - start_time)

@@ -29,20 +29,24 @@ from fallowmere.replication.binary import read_etcd_version
 from fallowmere.replication.errors import EtcdError, MemberExitedError, StorageError
 from fallowmere.replication.etcd_client import EtcdClient
 from fallowmere.replication.ports import EtcdMember
+from fallowmere.replication.raft_messages import RaftPort
 from fallowmere.transport.revocation_files import maintain_crl
 
 DATA_DIRECTORY_NAME = "etcd"
 LOG_FILE_NAME = "etcd.log"
 CRL_FILE_NAME = "etcd.crl"
 PORT_WAIT_SECONDS = 5.0
-# A needless Raft election is cheap: it does not change the leading replica (journal/leadership.md).
-MIN_ELECTION_TIMEOUT_SECONDS, MAX_ELECTION_TIMEOUT_SECONDS = 0.5, 30.0
+# A member keeps this timeout however slow its links become. `RaftMonitor` starts an election sooner.
+MIN_ELECTION_TIMEOUT_SECONDS, MAX_ELECTION_TIMEOUT_SECONDS = 5.0, 30.0
+# A new cluster begins in term 1.
+FIRST_ELECTION_TERM = 2
+FIRST_ELECTION_POLL_SECONDS = 0.02
 # With fewer, two members usually begin an election within one round trip, and split the vote.
 ELECTION_ROUND_TRIP_COUNT = 3
 # The handshakes of TCP and TLS, the request, its forwarding to the Raft leader, and its replication.
 REQUEST_ROUND_TRIP_COUNT = 5
-# etcd looks up a peer for each connection, and gives that one second and an election timeout.
-MAX_LOOKUP_SECONDS = 1.0 + MIN_ELECTION_TIMEOUT_SECONDS
+# A joining member of etcd 3.4.16 makes up to 30 lookups in turn, and gives them 30 s in all.
+MAX_LOOKUP_SECONDS = 1.0
 MAX_REQUEST_BYTES = 16 << 20
 # etcd preallocates two log segments of 64 MB.
 MIN_FREE_BYTES = 150_000_000
@@ -97,7 +101,7 @@ class MemberLauncher:
         self._executable = executable
         self.version = read_etcd_version(executable)[:2]
         self._session = session
-        self._round_trip_seconds = self._lookup_seconds = 0.0
+        self._round_trip_seconds = self.lookup_seconds = 0.0
         self._crl_path = maintain_crl(node.credentials, node.state_directory / CRL_FILE_NAME)
         self._data_directory = node.state_directory / DATA_DIRECTORY_NAME
         self._log_path = node.state_directory / LOG_FILE_NAME
@@ -106,17 +110,20 @@ class MemberLauncher:
         self._family = family
         self._bind_address = str(address[0])
         self._clients = {name: self._create_client(name) for name in self._configs}
+        local_peer_url = self._get_local_url(self._config.etcd_peer_port)
+        self._raft_port = RaftPort(session, local_peer_url, get_peer_url(self._config), self.version)
 
     def get_client(self, name: str) -> EtcdClient:
         """Return the client for the member of the replica `name`."""
         return self._clients[name]
 
     def _create_client(self, name: str) -> EtcdClient:
-        url = self._get_local_url() if name == self._node.name else get_client_url(self._configs[name])
+        local_url = self._get_local_url(self._config.etcd_client_port)
+        url = local_url if name == self._node.name else get_client_url(self._configs[name])
         peer_urls = {config.name: get_peer_url(config) for config in self._configs.values()}
 
         def get_min_timeout() -> float:
-            lookup_seconds = 0.0 if name == self._node.name else self._lookup_seconds
+            lookup_seconds = 0.0 if name == self._node.name else self.lookup_seconds
             return REQUEST_ROUND_TRIP_COUNT * self._round_trip_seconds + 2 * lookup_seconds
 
         return EtcdClient(self._session, url, peer_urls, get_min_timeout)
@@ -125,7 +132,7 @@ class MemberLauncher:
         """Lengthen the timeouts to fit a lookup of this coordinator's host; return whether it resolves."""
         start_time = get_loop_time()
         is_resolved = await _can_resolve(self._config.host)
-        self._lookup_seconds = (get_loop_time() - start_time) * is_resolved
+        self.lookup_seconds = (get_loop_time() - start_time) * is_resolved
         return is_resolved
 
     def set_round_trip(self, seconds: float) -> None:
@@ -136,11 +143,23 @@ class MemberLauncher:
         """Return whether the host name of `member` has an address."""
         return await _can_resolve(urlsplit(member.peer_url).hostname)
 
-    def _get_local_url(self) -> str:
-        """Return the client URL that bypasses the advertised address."""
+    async def start_election(self, term: int) -> None:
+        """Make the running member a Raft candidate in `term`, unless it has reached that."""
+        await self._raft_port.start_election(term)
+
+    async def _elect_first_member(self) -> None:
+        """Spare the only member of a new cluster its election timeout."""
+        while True:
+            await asyncio.sleep(FIRST_ELECTION_POLL_SECONDS)
+            with suppress(EtcdError):
+                if await self._raft_port.start_election(FIRST_ELECTION_TERM):
+                    return
+
+    def _get_local_url(self, port: int) -> str:
+        """Return the URL of `port` that bypasses the advertised address."""
         loopback = "::1" if self._family == socket.AF_INET6 else "127.0.0.1"
         host = loopback if ipaddress.ip_address(self._bind_address).is_unspecified else self._bind_address
-        return _format_url(host, self._config.etcd_client_port)
+        return _format_url(host, port)
 
     @asynccontextmanager
     async def run_member(self, generation: int, others: Sequence[EtcdMember]) -> AsyncIterator[None]:
@@ -159,9 +178,12 @@ class MemberLauncher:
             )
         try:
             async with open_task_group() as tasks:
-                watchdog = tasks.create_task(self._raise_on_exit(process))
+                background_tasks = [tasks.create_task(self._raise_on_exit(process))]
+                if not others:
+                    background_tasks.append(tasks.create_task(self._elect_first_member()))
                 yield
-                watchdog.cancel()
+                for task in background_tasks:
+                    task.cancel()
         except EtcdError as error:
             # etcd 3.4.16 looks up its own peer URL before it serves, and logs nothing while that fails.
             if not await self.measure_lookup():
@@ -169,9 +191,9 @@ class MemberLauncher:
                     f"this coordinator's host {self._config.host} does not resolve on this machine, which "
                     f"etcd may need to start; add it to /etc/hosts. The failure was: {error}"
                 ) from error
-            if self._lookup_seconds > MAX_LOOKUP_SECONDS:
+            if self.lookup_seconds > MAX_LOOKUP_SECONDS:
                 raise EtcdError(
-                    f"looking up {self._config.host} took {self._lookup_seconds:.1f} s, which may be too "
+                    f"looking up {self._config.host} took {self.lookup_seconds:.1f} s, which may be too "
                     f"long for etcd; add all coordinators' hosts to /etc/hosts. The failure was: {error}"
                 ) from error
             raise
@@ -214,7 +236,7 @@ class MemberLauncher:
             "cert-file": credentials.certificate_path,
             "key-file": credentials.key_path,
         }
-        slow_seconds = max(ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds, self._lookup_seconds)
+        slow_seconds = max(ELECTION_ROUND_TRIP_COUNT * self._round_trip_seconds, self.lookup_seconds)
         election_seconds = min(max(MIN_ELECTION_TIMEOUT_SECONDS, slow_seconds), MAX_ELECTION_TIMEOUT_SECONDS)
         return {
             "election-timeout": round(1000 * election_seconds),

@@ -64,7 +64,7 @@ class _RemotePeer:
     async def store_blob(self, digest: str, index: int, chunks: Chunks) -> None:
         await self._call_method(self._write_session, "POST", f"blobs/{digest}/{index}", object, chunks)
 
-    async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
+    async def read_blob(self, digest: str, consume: Callable[[Chunks], Awaitable[None]]) -> None:
         async with self._open_request(self._session, "GET", f"blobs/{digest}", None) as response:
             await consume(response.content.iter_any())
 

@@ -96,7 +96,7 @@ class Storage(Protocol):
         """Durably store `write` if it directly follows the mirror, and return whether it does."""
 
     async def apply_changes(self, watermark: Watermark, changes: Changes) -> None:
-        """Make the log durable, and then the `changes` that lead the mirror to `watermark`."""
+        """Make the ancestors of the new head durable, and then the `changes` that lead to `watermark`."""
 
     async def replace_entries(self, watermark: Watermark, entries: dict[str, bytes]) -> None:
         """Make the log durable, and then replace the mirror by `entries`, the keys at `watermark`."""
@@ -162,7 +162,7 @@ class PeerApi(Protocol):
     async def store_blob(self, digest: str, index: int, chunks: Chunks) -> None:
         """Fsync a blob, and keep it at least until `index` is committed."""
 
-    async def read_blob(self, digest: str, consume: Callable[[Buffer | Chunks], Awaitable[None]]) -> None:
+    async def read_blob(self, digest: str, consume: Callable[[Chunks], Awaitable[None]]) -> None:
         """Pass the content of the blob `digest` to `consume`, which must verify it."""
 
     async def is_blob_lost(self, digest: str) -> bool:
@@ -185,10 +185,11 @@ class EtcdMember(NamedTuple):
 
 
 class MemberStatus(NamedTuple):
-    """The id of a member, and that of the Raft leader that it knows, or 0."""
+    """The id of a member, that of the Raft leader that it knows or 0, and the term that it has applied."""
 
     member_id: int = 0
     leader_id: int = 0
+    term: int = 0
 
     @property
     def is_leader(self) -> bool:
@@ -246,11 +247,18 @@ class EtcdLauncher(Protocol):
     def version(self) -> tuple[int, ...]:
         """The major and minor version of the members."""
 
+    @property
+    def lookup_seconds(self) -> float:
+        """How long the latest lookup of this replica's host took."""
+
     def get_client(self, name: str) -> EtcdApi:
         """Return the client for the member of the replica `name`."""
 
     def set_round_trip(self, seconds: float) -> None:
         """Lengthen the timeouts of all clients and of the next member to fit a round trip of `seconds`."""
+
+    async def start_election(self, term: int) -> None:
+        """Make the running member a Raft candidate in `term`, unless it has reached that."""
 
     async def can_resolve(self, member: EtcdMember) -> bool:
         """Return whether the host name of `member` has an address."""

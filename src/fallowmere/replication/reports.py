@@ -62,7 +62,7 @@ class Phase(StrEnum):
     SEEDING = "seeding"  # It is becoming the first member of a new generation.
     JOINING = "joining"  # It is catching up with a running generation.
     SERVING = "serving"
-    STALLED = "stalled"  # It has had no Raft leader for several election timeouts, or the disk hangs.
+    STALLED = "stalled"  # It has had no Raft leader for several elections, or the disk hangs.
     BLOCKED = "blocked"  # It has a commit record whose blobs no reachable replica has.
 
 
@@ -156,6 +156,9 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         resigned_epoch: Its latest epoch as the leader if it gave that up for a cause of its own, else 0.
         is_leading: It holds `epoch`, or is claiming the next one.
         sees_leader: It is leading, or reaches a replica that is.
+        is_etcd_leader: Its member is the Raft leader, and it reaches a majority of the replicas.
+        sees_etcd_leader: That holds for it or for a replica that it reaches.
+        raft_term: The latest Raft term that its members have applied, or in which one was a candidate.
         is_stable: It has followed for long enough to take over from a healthy leader.
         successor: The replica to which it has just handed over the leadership.
     """
@@ -187,6 +190,8 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     sees_leader: bool = False
     aggregator_distance: AggregatorDistance = AggregatorDistance.UNKNOWN
     is_etcd_leader: bool = False
+    sees_etcd_leader: bool = False
+    raft_term: int = 0
     is_stable: bool = False
     successor: str | None = None
     health: Health = Health()

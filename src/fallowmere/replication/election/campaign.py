@@ -7,6 +7,8 @@ from contextlib import suppress
 
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group
 from fallowmere.events import log_event
+from fallowmere.protocol.timeouts import compute_timeout
+from fallowmere.replication.election.raft_monitor import RaftMonitor
 from fallowmere.replication.election.ranking import (
     Handover,
     can_lead,
@@ -25,7 +27,7 @@ from fallowmere.replication.leadership import SWAP_TIMEOUT_REASON, Leadership, L
 from fallowmere.replication.peers import RETRY_SECONDS, Peers
 from fallowmere.replication.reports import AggregatorDistance, ProbeRequest, ReplicaReport, Timings
 
-# How long each better-ranked replica has to announce its claim.
+# How long each better-ranked replica has at least to announce its claim.
 RANK_DELAY_SECONDS = 0.4
 # A leader must still be slow this long after its first suspicion.
 MIN_PROBE_SECONDS = 0.5
@@ -58,6 +60,7 @@ class Campaign:
         self,
         peers: Peers,
         monitor: HealthMonitor,
+        raft: RaftMonitor,
         signal: Signal,
         get_report: Callable[[], ReplicaReport],
         create_leadership: Callable[[], Leadership],
@@ -69,6 +72,7 @@ class Campaign:
         self.is_stable = False
         self._peers = peers
         self._monitor = monitor
+        self._raft = raft
         self._signal = signal
         self._get_report = get_report
         self._create_leadership = create_leadership
@@ -111,7 +115,7 @@ class Campaign:
             if leadership.is_established:
                 self._stable_seconds = min(2 * self._stable_seconds, MAX_STABLE_SECONDS)
                 # The cause may be local, so every other replica gets its turn before this one tries again.
-                await asyncio.sleep(self._replica_count * RANK_DELAY_SECONDS)
+                await asyncio.sleep(self._replica_count * self._compute_rank_delay())
             await asyncio.sleep(RETRY_SECONDS)
             self.successor = None
 
@@ -132,13 +136,16 @@ class Campaign:
     def _get_reports(self) -> tuple[ReplicaReport, list[ReplicaReport]]:
         return self._get_report(), list(self._peers.reports.values())
 
+    def _compute_rank_delay(self) -> float:
+        return compute_timeout(RANK_DELAY_SECONDS, self._peers.get_majority_round_trip())
+
     async def _wait_for_turn(self) -> None:
         def get_rank() -> int | None:
             return get_claim_rank(*self._get_reports(), self._replica_count)
 
         while True:
             await self._signal.wait_until(lambda: get_rank() is not None)
-            delay_seconds = (get_rank() or 0) * RANK_DELAY_SECONDS
+            delay_seconds = (get_rank() or 0) * self._compute_rank_delay()
             await self._signal.wait_until(lambda: not get_rank(), delay_seconds)
             if get_rank() is not None:
                 return
@@ -162,6 +169,7 @@ class Campaign:
         leadership.resign(reason)
 
     async def _hold_leadership(self, leadership: Leadership) -> None:
+        await self._raft.wait_for_election()
         with suppress(LeadershipLostError):
             await leadership.claim()
             self.successor, reason = await self._wait_for_successor()
@@ -188,7 +196,8 @@ class Campaign:
                     if handover.saved_seconds is None and not has_central_peer:
                         break
                     handovers.append(handover)
-                    if is_handover_confirmed(handovers):
+                    round_trip_seconds = min(self._peers.get_round_trips().values(), default=0.0)
+                    if is_handover_confirmed(handovers, round_trip_seconds):
                         return handover.successor, handover.reason
                 if handovers:
                     # The probes disagree, so these timings are not accepted.

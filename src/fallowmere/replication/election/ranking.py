@@ -31,8 +31,14 @@ HUNG_WRITE_SECONDS = 1.0
 MAX_CANDIDATE_LAG_ROUNDS = 8
 # A handover costs about this time, and a probe lasts about one round (journal/slow-leaders.md).
 HANDOVER_COST_SECONDS = 0.3
+# Over long links it costs more: the reports, the claim, the Raft leader's move and the repeated round.
+HANDOVER_ROUND_TRIP_COUNT = 8
 # One pause of the leader's process inflates one probe by any amount.
 MIN_PROBE_COUNT = 2
+# A member reports the term of its last applied entry, and its own elections may have raised that since.
+TERM_CYCLE_STEP = 3
+
+_JOINED_PHASES = (Phase.SERVING, Phase.STALLED, Phase.BLOCKED)
 
 
 class Handover(NamedTuple):
@@ -64,19 +70,27 @@ def get_claim_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_c
     if own.sees_leader or sum(not report.sees_leader for report in serving) < get_majority(replica_count):
         return None
 
-    def get_order(report: ReplicaReport) -> tuple[bool, int, int, int, int, bool, str]:
-        return (
-            all(other.successor != report.name for other in (own, *peers)),
-            report.aggregator_distance,
-            # Replicas that resign, for example because they cannot fetch the sums, take turns.
-            report.resigned_epoch,
-            _count_faster(report, serving, CLAIM_DISK_FACTOR),
-            count_more_central(report, serving),
-            not report.is_etcd_leader,
-            report.name,
-        )
+    return _sort_claimants(serving, [own, *peers]).index(own)
 
-    return sorted(serving, key=get_order).index(own)
+
+def get_candidate_rank(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> int | None:
+    """Return how many members may ask for Raft votes before that of `own`, or None if it must not ask."""
+    reports, members = [own, *peers], select_members(own, peers)
+    leaderless_count = sum(not report.sees_etcd_leader for report in reports)
+    if own.sees_etcd_leader or not members or leaderless_count < get_majority(replica_count):
+        return None
+    # A write takes one round trip less if the leading replica has the Raft leader.
+    ranked = sorted(
+        _sort_claimants(members, reports),
+        key=lambda item: (item.phase is not Phase.SERVING, not item.is_leading),
+    )
+    return ranked.index(own)
+
+
+def choose_raft_term(own: ReplicaReport, peers: Sequence[ReplicaReport], names: Sequence[str]) -> int:
+    """Return a term beyond all reported ones. No other of `names` can choose it, so no vote is split."""
+    cycle = max(report.raft_term for report in (own, *peers)) // len(names) + TERM_CYCLE_STEP
+    return cycle * len(names) + sorted(names).index(own.name)
 
 
 def get_aggregator_distance(
@@ -115,8 +129,9 @@ def choose_raft_leader(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> st
 def list_slower_parts(timings: Timings, other: Timings) -> list[str]:
     """Return the names of the `timings` that are slow, and much slower than in `other`."""
     # Queued data lengthens a leader's round trips, and would do so at any replica with an equally slow link.
+    thresholds = _get_thresholds(other.round_trip)
     other = other._replace(round_trip=other.round_trip + other.transfer)
-    parts = zip(Timings._fields, timings, other, SLOW_THRESHOLDS, SLOW_RATIOS, strict=True)
+    parts = zip(Timings._fields, timings, other, thresholds, SLOW_RATIOS, strict=True)
     return [name for name, own, others, threshold, ratio in parts if own > max(threshold, ratio * others)]
 
 
@@ -125,10 +140,12 @@ def is_probe_due(own: ReplicaReport, peers: Sequence[ReplicaReport], accepted: T
     if not peers:
         return False
     timings = own.health.timings
-    # Round trips are the same work at every replica, so only an unusual one needs a probe.
-    if all(timings.round_trip <= SLOW_RATIOS.round_trip * peer.health.timings.round_trip for peer in peers):
+    # Round trips are the same work at every replica, so only an unusual one needs a probe. One that may have
+    # waited behind a round's transfer is judged by that.
+    peer_seconds = min(peer.health.timings.round_trip for peer in peers)
+    if timings.round_trip <= max(SLOW_RATIOS.round_trip * peer_seconds, timings.transfer):
         timings = timings._replace(round_trip=0.0)
-    parts = zip(timings, accepted, SLOW_THRESHOLDS, strict=True)
+    parts = zip(timings, accepted, _get_thresholds(peer_seconds), strict=True)
     return any(seconds > max(threshold, 2 * previous) for seconds, previous, threshold in parts)
 
 
@@ -180,7 +197,7 @@ def choose_successor(
     return None
 
 
-def is_handover_confirmed(handovers: Sequence[Handover]) -> bool:
+def is_handover_confirmed(handovers: Sequence[Handover], round_trip_seconds: float = 0.0) -> bool:
     """Return whether the `handovers` of consecutive probes justify the last one.
 
     They do once the leader has lost as much time as a handover costs. The largest saving is capped at the
@@ -189,7 +206,8 @@ def is_handover_confirmed(handovers: Sequence[Handover]) -> bool:
     if handovers[-1].saved_seconds is None:
         return True
     savings = sorted(handover.saved_seconds or 0.0 for handover in handovers)
-    return len(savings) >= MIN_PROBE_COUNT and sum(savings[:-1]) + savings[-2] >= HANDOVER_COST_SECONDS
+    cost_seconds = max(HANDOVER_COST_SECONDS, HANDOVER_ROUND_TRIP_COUNT * round_trip_seconds)
+    return len(savings) >= MIN_PROBE_COUNT and sum(savings[:-1]) + savings[-2] >= cost_seconds
 
 
 def count_more_central(report: ReplicaReport, reports: Sequence[ReplicaReport]) -> int:
@@ -208,6 +226,40 @@ def select_serving(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[R
         and report.promised_generation == own.promised_generation
         and report.watermark.generation == own.watermark.generation
     ]
+
+
+def select_members(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> list[ReplicaReport]:
+    """Return `own` and the `peers` whose members are in its generation, or nothing if its own is not."""
+    if own.phase not in _JOINED_PHASES:
+        return []
+    return [
+        report
+        for report in (own, *peers)
+        if report.phase in _JOINED_PHASES and report.promised_generation == own.promised_generation
+    ]
+
+
+def _get_thresholds(round_trip_seconds: float) -> Timings:
+    """TCP's windows can delay a transfer by a round trip, however fast the link is."""
+    return SLOW_THRESHOLDS._replace(transfer=max(SLOW_THRESHOLDS.transfer, round_trip_seconds))
+
+
+def _sort_claimants(
+    claimants: Sequence[ReplicaReport], reports: Sequence[ReplicaReport]
+) -> list[ReplicaReport]:
+    def get_order(report: ReplicaReport) -> tuple[bool, int, int, int, int, bool, str]:
+        return (
+            all(other.successor != report.name for other in reports),
+            report.aggregator_distance,
+            # Replicas that resign, for example because they cannot fetch the sums, take turns.
+            report.resigned_epoch,
+            _count_faster(report, claimants, CLAIM_DISK_FACTOR),
+            count_more_central(report, claimants),
+            not report.is_etcd_leader,
+            report.name,
+        )
+
+    return sorted(claimants, key=get_order)
 
 
 def _is_ineligible(

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from fallowmere.events import log_event
+from fallowmere.replication.election.raft_monitor import RaftMonitor
 from fallowmere.replication.election.ranking import choose_raft_leader
 from fallowmere.replication.errors import EtcdError
 from fallowmere.replication.peers import RETRY_SECONDS, STABLE_POLL_SECONDS, Peers
@@ -12,22 +13,27 @@ from fallowmere.replication.reports import Phase, ReplicaReport
 
 # etcd drops proposals while it tries to move the Raft leadership, so a failed move is not repeated at once.
 MEMBER_CHANGE_RETRY_SECONDS = 5.0
-# A move is an election. Over a slower link it can outlast the members' election timeout, as does every later
-# one, while the present Raft leader costs only a round trip for each write.
-MAX_MOVE_ROUND_TRIP_SECONDS = 0.35
+# A move is an election. Over a slower link it can outlast the members' election timeout, while the present
+# Raft leader costs only a round trip for each write.
+MAX_MOVE_ROUND_TRIP_SECONDS = 2.5
 
 
 class Membership:
     """The changes that the replica of `environment` makes."""
 
     def __init__(
-        self, environment: Environment, peers: Peers, get_report: Callable[[], ReplicaReport]
+        self,
+        environment: Environment,
+        peers: Peers,
+        raft: RaftMonitor,
+        get_report: Callable[[], ReplicaReport],
     ) -> None:
         self._name = environment.name
         self._etcd = environment.etcd
         self._client = environment.etcd.get_client(environment.name)
         self._revocations = environment.revocations
         self._peers = peers
+        self._raft = raft
         self._get_report = get_report
 
     async def add_learner(self, cluster: EtcdApi) -> list[EtcdMember]:
@@ -93,12 +99,21 @@ class Membership:
                         and member.name == leader_name
                         and (await self._client.get_status()).is_leader
                     ):
-                        await self._client.transfer_leadership(member.id)
-                        log_event("raft_leader_moved", peer=member.name)
+                        await self._move_leadership(member)
                 removed_names = revoked_names
             except EtcdError as error:
                 log_event("member_change_failed", error=str(error))
                 await asyncio.sleep(MEMBER_CHANGE_RETRY_SECONDS)
+
+    async def _move_leadership(self, member: EtcdMember) -> None:
+        try:
+            await self._client.transfer_leadership(member.id)
+        except EtcdError:
+            if self._raft.is_leader:
+                # It would drop all proposals for the rest of an election timeout.
+                await self._raft.start_election()
+            raise
+        log_event("raft_leader_moved", peer=member.name)
 
 
 async def promote_learner(cluster: EtcdApi, member_id: int) -> None:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from fallowmere.concurrency import Signal, get_loop_time, open_task_group, wait_for_event
 from fallowmere.errors import FallowmereError
 from fallowmere.events import log_event
+from fallowmere.replication.election.raft_monitor import RaftMonitor
 from fallowmere.replication.election.ranking import can_lead
 from fallowmere.replication.errors import (
     EtcdError,
@@ -87,7 +88,7 @@ class Supervisor:
         self.is_trusted = False
         self.is_damaged = False
         self.unjoinable_generation: int | None = None
-        self.member_status = MemberStatus()
+        self.raft = RaftMonitor(environment, peers, signal, get_report)
         self.wait_reason: str | None = None
         self._name = environment.name
         self._names = [environment.name, *peers.names]
@@ -102,7 +103,7 @@ class Supervisor:
         self._peers = peers
         self._signal = signal
         self._get_report = get_report
-        self._membership = Membership(environment, peers, get_report)
+        self._membership = Membership(environment, peers, self.raft, get_report)
         self._backoff = Backoff(RETRY_SECONDS, MAX_RETRY_SECONDS)
         self._skipped_names: set[str] = set()
         self._timeouts = MemberTimeouts(environment.etcd, peers)
@@ -375,10 +376,12 @@ class Supervisor:
                 self._revocations.mark_current()
                 self._set_phase(Phase.SERVING)
                 tasks.create_task(self._membership.maintain_members())
+                tasks.create_task(self.raft.run_elections())
+                tasks.create_task(self.raft.confirm_leader())
                 tasks.create_task(self._raise_when_unjoinable(generation))
                 await self._monitor_member(follower)
         finally:
-            self.member_status = MemberStatus()
+            self.raft.set_status(MemberStatus())
             if self.phase not in (Phase.SEEDING, Phase.JOINING):
                 self._set_phase(Phase.WAITING)
 
@@ -420,11 +423,7 @@ class Supervisor:
         while True:
             start_time = get_loop_time()
             self._etcd.set_round_trip(self._peers.get_majority_round_trip())
-            try:
-                self.member_status = await self._client.get_status()
-            except EtcdError:
-                self.member_status = MemberStatus()
-            if self.member_status.leader_id:
+            if await self.raft.check_leader():
                 leaderless_seconds = 0.0
             if leaderless_seconds > self._timeouts.get_stall_seconds() or self._storage.is_stalled:
                 self._set_phase(Phase.STALLED)
@@ -435,6 +434,7 @@ class Supervisor:
                 self._signal.notify()
             elif any(report.is_leading for report in (self._get_report(), *self._peers.reports.values())):
                 self._timeouts.record_service(STABLE_POLL_SECONDS)
-            await asyncio.sleep(STABLE_POLL_SECONDS)
+            is_electing = self.phase is Phase.SERVING and not self.raft.sees_leader
+            await asyncio.sleep(UNSTABLE_POLL_SECONDS if is_electing else STABLE_POLL_SECONDS)
             # The bound keeps a pause of this process from counting as a stall.
             leaderless_seconds += min(get_loop_time() - start_time, STALL_SECONDS * 0.6)

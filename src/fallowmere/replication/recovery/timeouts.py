@@ -24,7 +24,9 @@ UNJOINABLE_SECONDS = 10.0
 MAX_UNJOINABLE_SECONDS = 160.0
 # A new member connects to each other member in turn, several times.
 JOIN_ROUND_TRIP_COUNT = 20
-START_TIMEOUT_SECONDS = 30.0
+START_TIMEOUT_SECONDS, MAX_START_TIMEOUT_SECONDS = 30.0, 240.0
+# A starting member looks up the other members' hosts in turn, several times.
+START_LOOKUP_COUNT = 12
 START_POLL_SECONDS = 0.02
 # Failures count as consecutive until a majority has served for this long.
 STABLE_SECONDS = 60.0
@@ -38,7 +40,7 @@ class MemberTimeouts:
         self._etcd = etcd
         self._peers = peers
         self._failure_answer_seconds = self._member_round_trip_seconds = 0.0
-        self._failure_count = self._unjoinable_count = 0
+        self._failure_count = self._unjoinable_count = self._late_start_count = 0
         self._stable_seconds = 0.0
 
     def get_stall_seconds(self) -> float:
@@ -50,7 +52,9 @@ class MemberTimeouts:
         """Return for how long a generation waits for a majority after a replica has failed to join it."""
         round_trip_seconds = max(self._peers.get_majority_round_trip(), self._get_answer_seconds())
         seconds = UNJOINABLE_SECONDS + JOIN_ROUND_TRIP_COUNT * round_trip_seconds
-        return compute_timeout(seconds, 0.0, self._unjoinable_count, MAX_UNJOINABLE_SECONDS)
+        return compute_timeout(
+            seconds, self._estimate_lookup_seconds(), self._unjoinable_count, MAX_UNJOINABLE_SECONDS
+        )
 
     def record_failure(self, is_unjoinable: bool) -> None:
         """Note that a member, or an attempt to start one, has just failed, or that nobody could join it."""
@@ -63,7 +67,7 @@ class MemberTimeouts:
         """Note that the member has served for another `seconds`, with a leader."""
         self._stable_seconds += seconds
         if self._stable_seconds > STABLE_SECONDS:
-            self._failure_count = self._unjoinable_count = 0
+            self._failure_count = self._unjoinable_count = self._late_start_count = 0
 
     def prepare_start(self, round_trip_seconds: float) -> None:
         """Fit the next member to `round_trip_seconds`, and to the delays under which the last one failed."""
@@ -79,15 +83,25 @@ class MemberTimeouts:
 
     async def retry_until_started(self, request: Callable[[], Awaitable[object]]) -> None:
         """Repeat `request` while it raises `EtcdError`, for as long as a member may take to start."""
-        deadline = get_loop_time() + START_TIMEOUT_SECONDS
+        seconds = compute_timeout(
+            START_TIMEOUT_SECONDS,
+            self._estimate_lookup_seconds(),
+            self._late_start_count,
+            MAX_START_TIMEOUT_SECONDS,
+        )
+        deadline = get_loop_time() + seconds
         while True:
             try:
                 await request()
                 return
             except EtcdError:
                 if get_loop_time() > deadline + JOIN_ROUND_TRIP_COUNT * self._get_answer_seconds():
+                    self._late_start_count += 1
                     raise
             await asyncio.sleep(START_POLL_SECONDS)
+
+    def _estimate_lookup_seconds(self) -> float:
+        return START_LOOKUP_COUNT * self._etcd.lookup_seconds
 
     def _get_answer_seconds(self) -> float:
         seconds = min(self._peers.slow_answer_seconds, MAX_SLOW_ANSWER_SECONDS)

@@ -16,6 +16,7 @@ from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import RETRY_SECONDS, Moment, Peers
 from fallowmere.replication.ports import Chunks
 from fallowmere.replication.sync.history import History
+from fallowmere.replication.sync.transfer_window import MAX_TRANSFER_COUNT, TransferWindow
 from fallowmere.replication.writes import HEAD_KEY, StagedWrite
 
 MAINTENANCE_INTERVAL_SECONDS = 1.0
@@ -23,8 +24,6 @@ TRANSFER_STALL_SECONDS = 0.25
 # How long a starting replica retries a reachable peer that its recovery quorum does not need.
 UNDECIDED_TIMEOUT_SECONDS = 5.0
 CONCURRENT_BLOB_COUNT = 8
-# A distant replica must fetch the blobs of a round trip's commits in one round trip.
-CONCURRENT_TRANSFER_COUNT = 32
 RECENT_WRITE_COUNT = 4
 CACHED_STREAM_COUNT = 4
 SCRUB_PAUSE_SECONDS = 0.2
@@ -52,6 +51,7 @@ class Blobs:
         self._signal = signal
         # The round for which each blob was stored. It is kept until that round is committed.
         self._pending_indexes: dict[str, int] = {}
+        self._window = TransferWindow()
         self._transfer_count = 0
         self._received_chunk_count = 0
         self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
@@ -386,8 +386,7 @@ class Blobs:
         undecided_names = []
         for name in names:
             try:
-                async with self._peers.open_transfer(name) as peer:
-                    await peer.read_blob(digest, partial(self._files.write_blob, digest))
+                await self._download_blob(digest, name)
             except PeerNotFoundError:
                 continue
             except (PeerError, DataUnavailableError):
@@ -399,6 +398,21 @@ class Blobs:
                 log_event("blob_fetched", digest=digest, peer=name)
                 return True, []
         return False, undecided_names
+
+    async def _download_blob(self, digest: str, name: str) -> None:
+        async def iterate_chunks(chunks: Chunks) -> Chunks:
+            async for chunk in chunks:
+                yield chunk
+            # The fsyncs of a slow disk do not occupy the link.
+            free_slot()
+
+        async with (
+            self._window.open_slot(self._peers.get_current_round_trip(name)) as free_slot,
+            self._peers.open_transfer(name) as peer,
+        ):
+            await peer.read_blob(
+                digest, lambda chunks: self._files.write_blob(digest, iterate_chunks(chunks))
+            )
 
     async def _confirm_absence(self, digest: str, lacking_names: Set[str]) -> bool:
         """Note and return whether all peers lack the committed `digest`, or have told one of them so."""
@@ -446,5 +460,5 @@ async def _run_concurrently(process_blob: Callable[[str], Awaitable[object]], di
             await process_blob(queue.popleft())
 
     async with open_task_group() as tasks:
-        for _ in range(min(len(queue), CONCURRENT_TRANSFER_COUNT)):
+        for _ in range(min(len(queue), MAX_TRANSFER_COUNT)):
             tasks.create_task(process_queue())
