@@ -1,11 +1,15 @@
-"""A run reverts a server step that makes its logits diverge, and any other run is unchanged."""
+"""The server limits aligned steps, and reverts one that still makes the logits diverge."""
+
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
-from fallowmere.bilevel.default import server
+from fallowmere.bilevel.default import algorithm, server
 from fallowmere.bilevel.default.divergence import MAX_REVERT_COUNT, DivergenceState, detect_divergence
 from fallowmere.bilevel.default.momentum import MomentumState
+from fallowmere.bilevel.default.objective import CURRENT_REVISION, FIFTH_REVISION
+from fallowmere.bilevel.optimizers import clip_spectral_norm
 from fallowmere.training import server as training_server
 from tests.support.synthetic_banks import run_simulator, write_consortium
 
@@ -89,3 +93,26 @@ def test_restart_discards_the_reference_loss():
 
 def test_false_losses_revert_a_limited_number_of_steps():
     assert len(list_reverted_rounds([0.1, 4.0] * 20)) == MAX_REVERT_COUNT
+
+
+@pytest.mark.parametrize("revision", [FIFTH_REVISION, CURRENT_REVISION])
+def test_aligned_steps_are_limited_without_trusted_frauds(tmp_path, monkeypatch, revision):
+    """A step of rank 1 at the limit `max_change` multiplies the logits, and no `outer_loss` would show it."""
+    monkeypatch.setattr(algorithm, "CURRENT_REVISION", revision)
+    directory = write_consortium(tmp_path / "data", 0, [-4] * 3, (20_000, 1, 10))
+    simulator = run_simulator(directory, STEP_COUNT, is_masked=True, head="global")
+    monkeypatch.setattr(server, "solve_newton_step", lambda *arguments: np.full_like(arguments[3], 100))
+    monkeypatch.setattr(server, "adapt_scale", lambda state, *_: replace(state, scale=1.0))
+    assert "outer_loss" not in simulator.run_round(simulator.bank_ids)
+    network, step = simulator.learner.model.network, simulator.state.get_arrays()["momentum/step"]
+    largest_norm = max(np.linalg.norm(matrix, 2) for matrix in network.unpack_matrices(step))
+    assert (largest_norm < 0.51) == (revision == CURRENT_REVISION)
+
+
+@pytest.mark.parametrize("scale", [0.01, 1])
+def test_spectral_norm_is_clipped_only_above_its_limit(scale):
+    rng = np.random.default_rng(0)
+    matrix = scale * (np.outer(rng.normal(size=65), rng.normal(size=64)) + rng.normal(size=(65, 64)))
+    expected = matrix * min(0.8 / np.linalg.norm(matrix, 2), 1)
+    clip_spectral_norm(matrix, 0.8)
+    np.testing.assert_allclose(matrix, expected, rtol=1e-3)

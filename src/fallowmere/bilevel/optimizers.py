@@ -1,11 +1,13 @@
-"""Update rules that several algorithms share. Only `clip_in_place` modifies an argument."""
+"""Update rules that several algorithms share. Only the `clip_` functions modify an argument."""
 
 import math
 from typing import NamedTuple
 
 import numpy as np
 
-from fallowmere.bilevel.problem import Vector
+from fallowmere.bilevel.problem import Matrix, Vector
+
+POWER_ITERATION_COUNT = 6
 
 
 class AdamMoments(NamedTuple):
@@ -59,6 +61,17 @@ def clip_in_place(vector: Vector, max_norm: float) -> Vector:
     if norm > max_norm:
         vector *= max_norm / norm
     return vector
+
+
+def clip_spectral_norm(matrix: Matrix, max_norm: float) -> None:
+    """Scale `matrix` down if a power iteration finds a singular value above `max_norm`."""
+    squared_norms = np.einsum("ij,ij->i", matrix, matrix)
+    if squared_norms.sum() <= max_norm**2:
+        return
+    vector = matrix[squared_norms.argmax()]
+    for _ in range(POWER_ITERATION_COUNT):
+        vector = (matrix @ (vector / np.linalg.norm(vector))) @ matrix
+    matrix *= min(max_norm / math.sqrt(np.linalg.norm(vector)), 1)
 
 
 def project_onto_ball(vector: Vector, radius: float) -> Vector:

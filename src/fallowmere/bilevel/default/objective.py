@@ -17,7 +17,8 @@ from fallowmere.bilevel.default.options import FallowmereOptions
 from fallowmere.bilevel.problem import Arrays, HeadMode, HeldOutScores, Matrix, Vector
 
 # A run keeps its revision, so that its merges can be audited and its exported scores do not change.
-FIRST_REVISION, SECOND_REVISION, THIRD_REVISION, FOURTH_REVISION, CURRENT_REVISION = 1, 2, 3, 4, 5
+FIRST_REVISION, SECOND_REVISION, THIRD_REVISION, FOURTH_REVISION, FIFTH_REVISION = 1, 2, 3, 4, 5
+CURRENT_REVISION = 6
 
 
 @dataclass(frozen=True)

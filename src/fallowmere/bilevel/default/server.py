@@ -21,7 +21,12 @@ from fallowmere.bilevel.default.curvature import (
     update_curvature,
 )
 from fallowmere.bilevel.default.momentum import adapt_scale, add_step
-from fallowmere.bilevel.default.objective import FIRST_REVISION, SECOND_REVISION, THIRD_REVISION
+from fallowmere.bilevel.default.objective import (
+    FIFTH_REVISION,
+    FIRST_REVISION,
+    SECOND_REVISION,
+    THIRD_REVISION,
+)
 from fallowmere.bilevel.default.outliers import DISAGREEMENT
 from fallowmere.bilevel.default.prior import (
     INITIAL_PRECISION,
@@ -45,12 +50,15 @@ from fallowmere.bilevel.default.state import (
 from fallowmere.bilevel.default.stopping import StoppingState, update_stopping
 from fallowmere.bilevel.default.tables import update_table
 from fallowmere.bilevel.default.weighting import update_weighting
-from fallowmere.bilevel.optimizers import clip_in_place, update_average
+from fallowmere.bilevel.optimizers import clip_in_place, clip_spectral_norm, update_average
 from fallowmere.bilevel.problem import CORRECTION, EFFECTS, EMBEDDING, ENCODER, Arrays, Vector
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.recurrences import Recurrences
 
 STEP_SHARES = {CORRECTION: 0.5}
+# The limit on the largest singular value of an ENCODER matrix's scaled step, as a multiple of `max_change`.
+# The layers' changes multiply, and `max_change` alone lets a step of rank 1 have sqrt(width) times its value.
+MAX_SPECTRAL_RATIO = 5 / 3
 CORRECTION_PRECISION = 50.0  # A prior precision over the root of a typical bank's trusted frauds.
 INITIAL_OFFSET_BANKS = 4.0  # In each round, the initial offsets count as much as this many banks.
 FREE_OFFSET_COUNT = 2  # The leading offsets, which do not describe a source, are exempt.
@@ -237,13 +245,14 @@ def take_newton_step(state: ServerState, current: Round) -> ServerState:
     )
     newton_norm = float(np.linalg.norm(step))
     factors = settings.structure.list_step_factors(layout)
+    momentum = adapt_scale(state.momentum, gradient, options.momentum)
     for name, matrix, factor in zip(layout.block_names, layout.split_matrices(step), factors, strict=True):
         matrix *= options.server_step
         clip_in_place(matrix.ravel(), options.max_change * math.sqrt(min(matrix.shape)))
         matrix *= factor * STEP_SHARES.get(name, 1) * compute_schedule(settings, state)
-    momentum = add_step(
-        adapt_scale(state.momentum, gradient, options.momentum), step, gradient, options.momentum
-    )
+        if name == ENCODER and current.revision > FIFTH_REVISION:
+            clip_spectral_norm(matrix, factor * MAX_SPECTRAL_RATIO * options.max_change / momentum.scale)
+    momentum = add_step(momentum, step, gradient, options.momentum)
     step_size = float(np.linalg.norm(momentum.step)) / (newton_norm + 1e-30)
     point = current.bounds.project_point(layout, state.point - momentum.get_change(options.momentum))
     return replace(state, point=point, momentum=momentum, step_size=step_size)
