@@ -152,6 +152,27 @@ def test_table_row_reaches_its_posterior_mode_however_often_the_data_repeats(thr
     np.testing.assert_allclose(values, [0, expected, 0], atol=0.01)
 
 
+def test_plain_census_is_within_a_bounded_factor_of_the_masked_one():
+    rng = np.random.default_rng(0)
+    for counts, masked_count in (([100] * 3, 450), ([4000, 5, 5], 2005)):
+        ratios = []
+        for seeds in rng.integers(2**32, size=(200, 3)).tolist():
+            pairs = zip(counts, seeds, strict=True)
+            sums = add_arrays([census.report_plain_count(count, 1, seed, True) for count, seed in pairs])
+            ratios.append(census.update_census(census.Census(), sums, 3).example_count / masked_count)
+        assert np.median(ratios) == pytest.approx(1, rel=0.25)
+        assert np.abs(np.log(ratios)).max() < np.log(4.3)
+
+
+def test_plain_upload_hides_the_count_as_well_in_both_segments():
+    reports = [census.report_plain_count(1000, 1, secret_seed, True) for secret_seed in range(5000)]
+    counts, log_counts = (
+        np.hstack([item[key] for item in reports]) for key in (census.COUNT, census.LOG_COUNT)
+    )
+    np.testing.assert_allclose(np.log(counts), log_counts + census.CENTRAL_LOG_COUNT, rtol=1e-5)
+    assert np.median(np.abs(np.log(counts / 1000))) > np.log(2)
+
+
 def test_census_is_accurate_for_the_consortium_but_not_for_a_bank():
     reports = [census.report_count(1000, secret_seed, True) for secret_seed in range(600)]
     estimate = census.update_census(census.Census(), add_arrays(reports), 600)

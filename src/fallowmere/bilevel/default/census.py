@@ -13,6 +13,8 @@ LOG_COUNT, NEW_BANK = "log_example_count", "new_bank"
 CENTRAL_LOG_COUNT = 7.0  # A logarithm is sent minus this value, which limits what one bank can distort.
 SEGMENTS = {LOG_COUNT: Dense(1, 32, CENTRAL_LOG_COUNT), NEW_BANK: Dense(1, 32, 1.0)}
 LOG_FACTOR_DEVIATION = 1.7  # A bank multiplies its count by a secret log-normal factor.
+# The logarithm of a plain upload's factor is uniform within this. Its median size is above that of 2.
+MAX_PLAIN_LOG_FACTOR = 1.45
 MEAN_TO_MEDIAN = 1.5  # (mean of sqrt(count))^2 over the median count, if log(count) has a deviation of 1.3.
 COUNT = "example_count"  # Uploads of runs up to the fourth revision lack this segment.
 # A bank sends at most MAX_COUNT. A sum beyond MAX_SUM has an invalid upload, or banks that need no COUNT.
@@ -63,12 +65,29 @@ class Census:
 def report_count(
     example_count: float, secret_seed: int | np.random.Generator, is_first_contribution: bool
 ) -> Arrays:
-    """Return a bank's upload.
+    """Return a bank's masked upload, or a plain one up to the fifth revision.
 
     A plain upload needs the same `secret_seed` in every round, so that its factor cannot be averaged out.
     A masked one draws a new factor: the other banks' factors hide it, and the estimate becomes precise.
     """
     log_factor = np.random.default_rng(secret_seed).normal(0, LOG_FACTOR_DEVIATION)
+    return _report_log_count(example_count, log_factor, is_first_contribution)
+
+
+def report_plain_count(
+    example_count: float, weight: float, secret_seed: int, is_first_contribution: bool
+) -> Arrays:
+    """Return a bank's plain upload. COUNT is also multiplied by `weight`, which is 0 for an outlier.
+
+    Both segments have the same factor in every round, so an aggregator cannot average it out. Neither can
+    the server, so the factor is bounded: a log-normal one would make some runs count ten times too many.
+    """
+    log_factor = np.random.default_rng([secret_seed, 2]).uniform(-MAX_PLAIN_LOG_FACTOR, MAX_PLAIN_LOG_FACTOR)
+    summand = create_scalar(min(weight * example_count * math.exp(log_factor), MAX_COUNT))
+    return _report_log_count(example_count, log_factor, is_first_contribution) | {COUNT: summand}
+
+
+def _report_log_count(example_count: float, log_factor: float, is_first_contribution: bool) -> Arrays:
     log_count = math.log(max(example_count, 1)) + log_factor - CENTRAL_LOG_COUNT
     return {LOG_COUNT: create_scalar(log_count), NEW_BANK: create_scalar(is_first_contribution)}
 

@@ -22,10 +22,17 @@ import numpy as np
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import create_scalar
 from fallowmere.bilevel.default.bounds import EncoderBounds
-from fallowmere.bilevel.default.census import COUNT, compute_size_factor, report_count, report_summand
+from fallowmere.bilevel.default.census import (
+    COUNT,
+    compute_size_factor,
+    report_count,
+    report_plain_count,
+    report_summand,
+)
 from fallowmere.bilevel.default.curvature import Basis, create_segments, is_refresh_round, measure_moments
 from fallowmere.bilevel.default.monitor import report_scores
 from fallowmere.bilevel.default.objective import (
+    FIFTH_REVISION,
     FOURTH_REVISION,
     SECOND_REVISION,
     Directions,
@@ -132,17 +139,17 @@ def run_local_steps(
     upload |= {
         **create_segments(layout, weight * estimate),
         **_summarize_tables(settings, objective, steps, size_factor * weight, revision),
-        **report_count(
-            objective.total_example_count, rng if is_masked else objective.secret_seed, private.round < 0
-        ),
         WEIGHTING_DIRECTION: weight * np.mean([step.weighting for step in steps], axis=0),
         PRIOR_DIRECTION: weight * objective.prior_direction,
         DISAGREEMENT: vote,
         VALIDATION: weight * upload[VALIDATION],
     }
-    if revision > FOURTH_REVISION:
-        # An aggregator could average out the factors of plain uploads.
-        upload[COUNT] = report_summand(weight * count, rng.spawn(1)[0]) if is_masked else create_scalar(0)
+    if is_masked or revision <= FIFTH_REVISION:
+        upload |= report_count(count, rng if is_masked else objective.secret_seed, private.round < 0)
+        if revision > FOURTH_REVISION:
+            upload[COUNT] = report_summand(weight * count, rng.spawn(1)[0]) if is_masked else create_scalar(0)
+    else:
+        upload |= report_plain_count(count, weight, objective.secret_seed, private.round < 0)
     if is_refresh_round(view.round):
         upload |= measure_moments(layout, whitened, view.norms, weight)
     return upload, PrivateState(view.round, objective.data_version, loss, mean, objective.private)
