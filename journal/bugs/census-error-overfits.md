@@ -19,7 +19,6 @@ later export changes. Half of the loss on `ieee-0` was at one bank, where a sing
 **Fix.** A masked round draws new factors. The other banks' factors hide each count in the sum, and the mean over the rounds is precise. Plain uploads keep
 the fixed factor, because an aggregator could average it out.
 
-**Open.** Frauds in bursts of similar rows count as independent, so the count is too high for them even when it is exact:
-`tests/stages/test_held_out_times.py`.
+Frauds in [bursts of similar rows](bursts-counted-as-frauds.md) made the count too high even when it was exact.
 
 **Test.** `test_only_masked_rounds_average_out_the_secret_factors_of_the_census`.

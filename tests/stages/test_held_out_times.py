@@ -9,6 +9,7 @@ import pytest
 from fallowmere.data.formats.ages import SECONDS_PER_DAY
 from fallowmere.data.row_keys import group_stopping_rows
 from fallowmere.data.schema import load_schema
+from fallowmere.models.fraud import bursts
 from fallowmere.models.fraud.evaluation import HeldOutNoisyRows
 from fallowmere.models.logistic import apply_sigmoid
 from tests.support.frame_banks import write_banks
@@ -35,27 +36,51 @@ def write_burst_banks(directory, time_name):
     return directory
 
 
+def measure_burst_precision(directory, round_count=150):
+    return run_simulator(directory, round_count).evaluate().mean_average_precision
+
+
 @pytest.fixture(scope="module")
-def burst_precisions(tmp_path_factory):
-    """The average precision after 5 rounds, at the end, and at the end with a declared `time`."""
-    plain, timed = (
-        write_burst_banks(tmp_path_factory.mktemp("bursts") / "data", name) for name in (None, "time")
-    )
-    return [
-        run_simulator(*run).evaluate().mean_average_precision
-        for run in ((plain, 5), (plain, 150), (timed, 150))
-    ]
+def burst_directories(tmp_path_factory):
+    """The same rows without and with a declared `time`."""
+    return [write_burst_banks(tmp_path_factory.mktemp("bursts") / "data", name) for name in (None, "time")]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/evaluation-stage.md")
-def test_frauds_in_bursts_of_similar_rows_are_not_memorized(burst_precisions):
-    early, final, _ = burst_precisions
-    assert final > 0.9 * early
+@pytest.fixture(scope="module")
+def undetected_precisions(burst_directories):
+    """The average precision after 5 rounds, at the end, and at the end with `time`, if each row counts."""
+    plain, timed = burst_directories
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(bursts, "MAX_EVENT_SHARE", 0)
+        return [measure_burst_precision(*run) for run in ((plain, 5), (plain, 150), (timed, 150))]
 
 
-def test_bursts_are_memorized_less_with_a_declared_time(burst_precisions):
-    _, plain, timed = burst_precisions
+def test_frauds_in_bursts_of_similar_rows_are_not_memorized(burst_directories, undetected_precisions):
+    early = max(undetected_precisions[0], measure_burst_precision(burst_directories[0], 5))
+    for directory in burst_directories:
+        assert measure_burst_precision(directory) > 0.9 * early
+
+
+def test_undetected_bursts_are_memorized_less_with_a_declared_time(undetected_precisions):
+    _, plain, timed = undetected_precisions
     assert timed > 1.05 * plain
+
+
+@pytest.mark.parametrize("column_count", [1, 2, 12])
+def test_independent_rows_have_no_bursts(column_count):
+    rng = np.random.default_rng(0)
+    for row_count in (0, 100, 3000):
+        values = rng.standard_normal((row_count, column_count))
+        for rows in (values, values.round(1), values > 0, np.exp(3 * values), np.tile(values[:, :1], 5)):
+            assert bursts.measure_event_share(rows.astype(np.float32)) == 1
+
+
+@pytest.mark.parametrize("max_size", [4, 30])
+def test_each_burst_counts_as_one_event(max_size):
+    rng = np.random.default_rng(0)
+    values = rng.standard_normal((200, 8)).repeat(rng.integers(1, max_size + 1, 200), axis=0)
+    rows = rng.permutation(values + rng.normal(0, 0.05, values.shape))
+    assert bursts.measure_event_share(rows) == pytest.approx(200 / len(rows), rel=0.25)
 
 
 def test_hours_are_held_out_whole_unless_the_times_are_coarse():

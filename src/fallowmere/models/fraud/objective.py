@@ -34,6 +34,7 @@ from fallowmere.data.indexing.cache import CACHE_FORMAT_VERSION
 from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.bank_cache import cache_per_bank
 from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enrichment
+from fallowmere.models.fraud.bursts import limit_to_events
 from fallowmere.models.fraud.encoded_rows import EncodedRows, Outputs
 from fallowmere.models.fraud.fit import (
     FIT_ITERATIONS,
@@ -135,11 +136,13 @@ class FraudObjective:
             bool(network.dimensions.is_large),
             ScoreSampler(network, bank, point, context, member_index),
         )
+        noisy_count = sum(stratum.record_count for stratum in bank.train.strata if stratum.label)
+        if not is_large:  # That network has so many fraud labels that its priors hardly depend on them.
+            noisy_count, context = limit_to_events(bank, noisy_count, context)
         drawn = draw_training_rows(bank.train, context, rng, sampler.take_sample(rng) if is_large else None)
         self._noisy = noisy = add_source_model(drawn, bank, context)
         self._trusted = trusted = TrustedSample(bank.trusted, rng)
         self._rows = EncodedRows(network, concatenate_rows([noisy.rows, trusted.rows]), context.tables)
-        noisy_count = sum(stratum.record_count for stratum in bank.train.strata if stratum.label)
         source_rates = convert_source_logits(context.weighting)
         if is_large:  # Its run is long enough to repeat the rows of the precise sources, which draws prefer.
             source_rates = compute_source_rates(
