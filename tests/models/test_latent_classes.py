@@ -28,8 +28,8 @@ def test_fraud_sources_that_split_by_amount_are_both_believed(tmp_path):
     assert_groups_are_calibrated(write_assigned_consortium(tmp_path / "data", 0, compute_sources), 0, 0.977)
 
 
-@CONFUSED  # Not strict, because rounding can decide whether a case passes.
-@pytest.mark.parametrize("has_swapped_sources", [False, True])
+# Not strict, because rounding can decide whether a case passes.
+@pytest.mark.parametrize("has_swapped_sources", [pytest.param(False, marks=CONFUSED), True])
 def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_swapped_sources):
     bank_indices = itertools.count()
 

@@ -1,5 +1,6 @@
 """The built-in model on one bank's data."""
 
+import logging
 import math
 from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING
@@ -9,6 +10,7 @@ import numpy as np
 from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default.curvature import Basis
 from fallowmere.bilevel.default.objective import (
+    FIFTH_REVISION,
     FOURTH_REVISION,
     SECOND_REVISION,
     THIRD_REVISION,
@@ -27,6 +29,7 @@ from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.correction_shift import compute_correction_shift
 from fallowmere.models.fraud.encoded_rows import EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
+from fallowmere.models.fraud.head_check import is_private_head_refuted
 from fallowmere.models.fraud.inner import get_log_rate_ratio
 from fallowmere.models.fraud.members import EnsembleObjective, list_member_inputs
 from fallowmere.models.fraud.network import Network
@@ -42,7 +45,7 @@ from fallowmere.models.fraud.score_sampling import ScoreSampler
 from fallowmere.models.fraud.scoring import PreparedModel
 from fallowmere.models.input_limits import LogitFunction
 from fallowmere.models.kernels.whitening import TriangularBasis
-from fallowmere.models.stratified import StratifiedProblem
+from fallowmere.models.stratified import MAX_CALIBRATION_ROWS, StratifiedProblem
 
 if TYPE_CHECKING:  # These load the compiler, which only a mixture needs.
     from fallowmere.models.fraud.tree_member import BankTrees
@@ -53,6 +56,8 @@ FINAL_ITERATIONS = 8  # Up to the fourth revision.
 MIN_FLOOR_LOGIT = -60.0
 # A bank whose training rows lack a label expects one fraud in its legitimate rows and this many more.
 PRIOR_LEGITIMATE_COUNT = 100
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -83,11 +88,23 @@ class FraudProblem(StratifiedProblem):
     def fit_final(
         self, point: Arrays, context: RoundContext, rng: np.random.Generator
     ) -> tuple[NoisyRows, EncodedRows, PrivateFit]:
-        """Fit the private parameters to the network, on many more rows than a round has."""
+        """Fit the private parameters to the network, on many more rows than a round has.
+
+        If the trusted rows refute the private head, the result has only the intercepts.
+        """
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
         sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), self.bank, context)
-        return sample, *self.fit_sample(sample, point, context)
+        rows, fit = self.fit_sample(sample, point, context)
+        if context.head == "local" and context.revision > FIFTH_REVISION:
+            trusted = EncodedRows(self.network, self.bank.trusted.read(MAX_CALIBRATION_ROWS), context.tables)
+            if is_private_head_refuted(trusted, fit, point):
+                _logger.warning(
+                    "warning: the scores use the shared head, because the trusted rows contradict what this "
+                    "bank's training labels add to it. A label source may have errors of its own here."
+                )
+                rows, fit = self.fit_sample(sample, point, replace(context, head="global"))
+        return sample, rows, fit
 
     def fit_sample(
         self, sample: NoisyRows, point: Arrays, context: RoundContext, trees: "BankTrees | None" = None

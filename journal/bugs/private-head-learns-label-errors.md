@@ -1,0 +1,17 @@
+# A private head learned the label errors of its bank as frauds
+
+**Found by.** An independent tester (a model), as one case of [confused classes](latent-classes-confused.md).
+
+**Symptom.** Two sources are wrong at night at one of four banks, and the third at the others. That bank's night rows got 18 to 21 times their frauds on two of three seeds.
+
+**Cause.** The false-positive logits are shared, so only the private head can fit an error that one bank has. The shared model was right: with the shared head, those rows got 0.9 to 1.3 times their frauds.
+All earlier attempts had tuned the shared model. The bank's 16 to 22 trusted frauds preferred the shared head by 15 to 26 nats, but the final fit of a head read only noisy rows.
+
+**Fix.** From revision 6 on, a bank scores with the shared head, and says so, if its trusted rows prefer that by 5 nats (`models/fraud/head_check.py`). Each head gets a free scale, so inverted or random trusted labels do not decide.
+With trees, the night rows of seeds 100 and 101 get 0.97 and 1.09 times their frauds. The average precision of that bank and the next is 0.98 of the true model's, from 0.79 and 0.96 without trees.
+
+**Cost.** One pass over the trusted rows for each head. A bank whose head is refuted also loses what that head had right.
+
+**Open.** It needs about ten trusted frauds. The comparison of versions and the trees' targets still use the private head.
+
+**Test.** `test_errors_of_the_preferred_source_are_not_learned_as_frauds[True]`.
