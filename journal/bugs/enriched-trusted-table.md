@@ -41,6 +41,12 @@ rate and feature strength, seeds 100 and 101:
 banks whose tables are as documented, so the documented case keeps the benefit of the doubt. From a probability of 15%, the client and `export` name both
 causes, and the interval covers both. Of about 290 generated banks with random trusted tables, 9 got such a message. `test_threefold_enrichment_with_25_trusted_frauds_gives_the_right_rate` is expected to fail.
 
+**A twofold enrichment was stated with confidence.** Its probability stayed near the prior's 5%, so the export called the doubled rate calibrated, with an interval that excluded the true one.
+No method can give both tables the right score: if the features carry no signal, keeping half of the legitimate trusted rows and losing half of the training labels at twice the fraud rate give the same distribution of both tables.
+So the report no longer rests on the prior. If the trusted frauds exceed what the labels explain by three standard deviations, and the features leave enrichment a probability of 1.5%, the rate is `uncalibrated`,
+both causes are named, and the interval covers both. The scores do not change. A bank whose labels really miss half of the frauds gets the same message, unless its features rule enrichment out.
+`test_twofold_excess_with_weak_features_is_not_called_calibrated` has both tables.
+
 **Intervals.** `estimate_rate_interval` gives the 95% credible interval that `export` prints, under a wide prior, because the scores have already
 used the trusted rows. It covers over 90% of simulated banks with 100 and with 5,000 trusted rows. That test assumes a right ranking.
 

@@ -123,3 +123,23 @@ def test_bank_without_trusted_rows_is_uncalibrated():
     interval = estimate_rate_interval(empty, empty, np.full(100, 0.01, np.float32))
     assert not interval.is_calibrated
     assert interval.low < interval.rate / 3 < interval.rate * 3 < interval.high
+
+
+@pytest.mark.parametrize("is_enriched", [True, False])
+def test_twofold_excess_with_weak_features_is_not_called_calibrated(is_enriched):
+    """An enriched table beside complete labels looks like a random one beside labels that miss half."""
+    rng = np.random.default_rng(0)
+    for _ in range(10):
+        logits, population = (
+            (-4 + 0.3 * rng.standard_normal(count)).astype(np.float32) for count in (6000, 9000)
+        )
+        labels = rng.random(len(logits)) < (1 if is_enriched else 2) * apply_sigmoid(logits)
+        is_kept = (rng.random(len(logits)) < 0.5) | labels & is_enriched
+        label_rate = float(apply_sigmoid(population).mean())
+        trusted_scores, scores = (2 * apply_sigmoid(part) for part in (logits[is_kept], population))
+        interval = estimate_rate_interval(trusted_scores, labels[is_kept], scores, label_rate)
+        assert not interval.is_calibrated
+        assert (
+            "enriched with frauds or the training labels miss them" in interval.enrichment.describe_effect()
+        )
+        assert interval.low < label_rate < 2 * label_rate < interval.high

@@ -29,6 +29,9 @@ MODEL_ERROR = 0.25  # The relative error with which a model predicts how much en
 # Between these posterior probabilities of enrichment, the rate is a compromise between both explanations.
 UNDECIDED_PROBABILITIES = (0.4, 0.7)
 MIN_REPORTED_PROBABILITY = 0.15  # From here on, the bank is told that its rate is in doubt.
+# So it is if its trusted frauds exceed what its labels explain by these standard deviations, unless
+# the features rule enrichment out. The prior alone must not make that rate look certain.
+MIN_EXCESS_DEVIATIONS, MIN_EXCESS_PROBABILITY = 3.0, 0.015
 MIN_CALIBRATED_FRAUD_COUNT = 10  # With fewer trusted frauds, the rate depends mostly on the prior.
 MISSED_SHIFT = 0.15  # The usual logarithm of all frauds over those that have a fraud label.
 INTERVAL_QUANTILES, INTERVAL_DEVIATION = (0.025, 0.975), 0.7
@@ -57,10 +60,20 @@ class RateInterval(NamedTuple):
 
 
 class Enrichment(NamedTuple):
-    """The probability that a trusted table is enriched, and the posterior mean of w if it is."""
+    """The probability that a trusted table is enriched, and the posterior mean of w if it is.
+
+    Attributes:
+        has_excess: Whether the table has significantly more frauds than the training labels explain.
+    """
 
     probability: float = 0.0
     log_factor: float = 0.0
+    has_excess: bool = False
+
+    @property
+    def is_plausible(self) -> bool:
+        """Whether the bank must be told that the table may be enriched."""
+        return self.probability >= (MIN_EXCESS_PROBABILITY if self.has_excess else MIN_REPORTED_PROBABILITY)
 
     @property
     def share(self) -> float:
@@ -69,7 +82,7 @@ class Enrichment(NamedTuple):
 
     def describe_effect(self) -> str:
         """Return what the bank must know about its trusted table, or an empty text."""
-        if self.probability < MIN_REPORTED_PROBABILITY:
+        if not self.is_plausible:
             return ""
         excess = (
             f"The validation table has about {math.exp(self.log_factor):.1f} times the training table's odds "
@@ -152,7 +165,8 @@ def estimate_enrichment(
     trusted, population = (replace(part, logits=part.logits + prior_shift) for part in (trusted, population))
     if not (trusted.weights.size and population.weights.size):
         return Enrichment()
-    if fraud_count <= _MIN_FRAUD_RATIO * trusted.weights.sum() * population.compute_mean_score(0):
+    expected_count = float(trusted.weights.sum() * population.compute_mean_score(0))
+    if fraud_count <= _MIN_FRAUD_RATIO * expected_count:
         return Enrichment()
     enrichments = np.append(0, _ENRICHMENTS)
     totals = np.arange(len(_SHIFTS) + round(_MAX_ENRICHMENT / _STEP)) * _STEP + _SHIFTS[0]
@@ -166,7 +180,9 @@ def estimate_enrichment(
     log_posterior += np.log(np.where(enrichments, ENRICHED_SHARE * _STEP * prior, 1 - ENRICHED_SHARE))
     posterior = np.exp(log_posterior - log_posterior.max()).sum(axis=0)
     log_factor = float(np.average(_ENRICHMENTS, weights=posterior[1:] + 1e-300))
-    return Enrichment(float(1 - posterior[0] / posterior.sum()), log_factor)
+    # The root of a Poisson count has the deviation 1/2.
+    has_excess = 2 * (math.sqrt(fraud_count) - math.sqrt(expected_count)) > MIN_EXCESS_DEVIATIONS
+    return Enrichment(float(1 - posterior[0] / posterior.sum()), log_factor, has_excess)
 
 
 def estimate_rate_interval(
@@ -177,20 +193,20 @@ def estimate_rate_interval(
     `label_rate` is the share of those rows that have a fraud label.
     """
     trusted, population = (
-        LogitHistogram.from_logits(_compute_logits(part)) for part in (trusted_scores, scores)
+        LogitHistogram.from_logits(compute_logits(part)) for part in (trusted_scores, scores)
     )
     fraud_count, shifts = int(trusted_labels.sum()), _FINE_SHIFTS
     rates, rate = population.compute_mean_score(shifts), float(population.compute_mean_score(0))
     # Scores above the labels' rate rest on the trusted rows, and so cannot confirm them.
     label_shift = min(float(np.interp(label_rate, rates, shifts)) + MISSED_SHIFT, 0) if label_rate else 0
     enrichment = estimate_enrichment(trusted, fraud_count, population, label_shift)
-    is_doubtful = enrichment.probability >= MIN_REPORTED_PROBABILITY
+    is_doubtful, weight = enrichment.is_plausible, max(enrichment.probability, MIN_REPORTED_PROBABILITY)
     # The narrow part of the prior is centered on an estimate that has used these rows, so it is omitted.
     representative, enriched = (
         _compute_cumulative(log_density - np.square((shifts - mean) / INTERVAL_DEVIATION) / 2)
         for log_density, mean in ((trusted.compute_log_likelihood(fraud_count, shifts), 0), (0, label_shift))
     )
-    cumulative = representative + is_doubtful * enrichment.probability * (enriched - representative)
+    cumulative = representative + is_doubtful * weight * (enriched - representative)
     low, high = np.interp(INTERVAL_QUANTILES, cumulative, rates).tolist()
     is_calibrated = not is_doubtful and fraud_count >= MIN_CALIBRATED_FRAUD_COUNT
     return RateInterval(rate, min(low, rate), max(high, rate), fraud_count, is_calibrated, enrichment)
@@ -202,7 +218,8 @@ def _compute_cumulative(log_density: Floats) -> Floats:
     return shares
 
 
-def _compute_logits(scores: Vector) -> Vector:
+def compute_logits(scores: Vector) -> Vector:
+    """Return the log-odds of `scores`. They are infinite for 0 and 1."""
     with np.errstate(divide="ignore"):
         logits: Vector = np.log(scores) - np.log1p(-scores)
     return logits
