@@ -45,7 +45,15 @@ PyTorch models use the same code. The first version chose the columns by the mod
 The second made the amount constant at one bank of `handbook-2`, whose 14 trusted frauds gained 7 nats from that, and its AP fell from 0.81 to 0.05. A time column
 moves the logits of the fraud labels by a deviation of 0.3, and that amount by 5.7, so the limit is now 1.
 
-**Open.** With few trusted frauds in the last period, nothing tells late labels from a low risk. Some undeclared runs still swap the latent classes;
+**A week of the year with few trusted frauds** still gave new rows a ninth of their score. I had looked for evidence in the labels, but the values have it: under a year of history leaves a gap, here between weeks 5 and 42,
+and only a column that follows the calendar has new rows in it. If the scores are low at the lower edge of a gap, a value in it now counts as the median of the fraud labels. As with the limits, a wrong guess costs nothing.
+Exports have a new optional block, `range_gaps`.
+
+**No fix is possible for the last week or month that new rows share with the training table.** `test_column_that_may_be_a_month_or_a_trust_level_is_named` has two consortia with the same training tables: in one the
+highest value lacks labels because they are late, and in the other because it is safe. Only trusted frauds tell them apart. If a numeric column ends with scores below 40% of the mean, and the trusted rows
+do not confirm that by 3 nats, the client and `export` now name the column, the ratio and the declaration.
+
+**Open.** A categorical week or month with few trusted frauds gets neither a gap nor that message. Some undeclared runs still swap the latent classes;
 their scores were right, because the trusted rows set the rate. The shared head has no limits.
 
 **Test.** `tests/models/test_label_delay.py`. The day counter and both declared cases fail without the fix. The timestamp and the date pass there on that seed.

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fallowmere.bilevel.problem import RANGE_LIMITS
+from fallowmere.bilevel.problem import RANGE_GAPS, RANGE_LIMITS
 from fallowmere.data.bank import BankData
 from fallowmere.data.encoding.scaling import create_identity_scaling
 from fallowmere.data.rows import Rows
@@ -15,6 +15,7 @@ from fallowmere.models.input_limits import fit_input_limits
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits
 from fallowmere.serving.export import export_model, load_export
+from fallowmere.serving.fraud_rates import describe_fraud_rates
 from tests.models.test_fraud_model import score_test_rows
 from tests.serving.test_export import run_onnx
 from tests.support.frame_banks import BANK_IDS, read_test_column, write_banks
@@ -76,11 +77,39 @@ def test_undeclared_time_column_does_not_lower_the_scores_of_new_rows(tmp_path, 
     np.testing.assert_allclose(simulator.learner.model.score(export.parameters, rows), scores, rtol=1e-4)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="docs/known-issues.md")
 def test_undeclared_week_does_not_lower_the_scores_with_few_trusted_frauds(tmp_path):
     features = {"numeric": ("amount", "week_of_year")}
     directory = write_banks(tmp_path / "data", create_columns, (20_000, 100, 3000), **features)
-    assert 0.7 < compute_score_ratio(run_simulator(directory, 40), directory) < 1.4
+    simulator = run_simulator(directory, 40)
+    assert 0.7 < compute_score_ratio(simulator, directory) < 1.4
+
+    export_model(simulator.get_model(), open_local_bank(directory), tmp_path / "export")
+    assert RANGE_GAPS in load_export(tmp_path / "export").parameters
+    np.testing.assert_allclose(
+        run_onnx(tmp_path / "export", directory / "bank-0/test.parquet"),
+        score_test_rows(simulator, directory, "bank-0")[1],
+        rtol=1e-3,
+    )
+
+
+@pytest.mark.parametrize(
+    ("is_late", "trusted_row_count", "is_named"),
+    [(True, 20, True), (False, 20, True), (False, 6000, False)],
+    ids=["late_labels", "safe_values", "confirmed_safe_values"],
+)
+def test_column_that_may_be_a_month_or_a_trust_level_is_named(tmp_path, is_late, trusted_row_count, is_named):
+    """The first two consortia have the same training tables. Their highest level needs other scores."""
+
+    def create_level_columns(rng, table_name, row_count):
+        amounts, levels = rng.standard_normal(row_count), rng.integers(6, size=row_count)
+        labels = rng.random(row_count) < apply_sigmoid(-4.5 + 1.8 * amounts)
+        is_kept = (levels < 5) | (is_late and table_name != "train")
+        return {"amount": amounts, "level": levels, "label": labels & is_kept}
+
+    row_counts = (20_000, trusted_row_count, 10)
+    directory = write_banks(tmp_path / "data", create_level_columns, row_counts, numeric=("amount", "level"))
+    lines = describe_fraud_rates(run_simulator(directory, 25).get_model(), open_local_bank(directory))
+    assert any("'level' end" in line for line in lines) == is_named
 
 
 @pytest.mark.parametrize(
@@ -234,6 +263,21 @@ def test_only_a_column_that_ends_abruptly_is_limited():
     with_outliers = np.where(rare_flags, 8, uniform)
     assert fit_limits(with_outliers, np.append(uniform[:500], [8] * 10), slope=1)[0] == NO_LIMIT
     np.testing.assert_allclose(fit_limits(with_outliers, uniform[:500], slope=1), [1, 1], atol=0.01)
+
+
+def test_only_a_cyclic_column_with_low_scores_below_its_gap_gets_one():
+    def fit_gap(values, slope=1):
+        rows = create_rows(values)
+        return fit_range_limits(
+            rows, rows[:500], rows, lambda rows: apply_sigmoid(slope * rows.numeric[:, 0] - 5)
+        ).gaps
+
+    rng = np.random.default_rng(0)
+    weeks, amounts = rng.integers(42, 58, 5000) % 52 / 20, rng.lognormal(0, 0.2, 5000)
+    np.testing.assert_allclose(fit_gap(weeks), [5 / 20, 42 / 20, 44 / 20], atol=0.06)
+    assert not fit_gap(weeks, slope=-1).any()
+    for values in (amounts, amounts * (weeks > 1), weeks > 1, np.log1p(rng.poisson(1, 5000))):
+        assert not fit_gap(values).any()
 
 
 def test_limits_change_only_values_beyond_them():

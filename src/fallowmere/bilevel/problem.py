@@ -46,6 +46,7 @@ MEMBER_BLOCKS = (FOREST, TREE_WEIGHT)
 # Optional among the parameters with which one bank scores.
 FLOOR_LOGIT = "floor_logit"  # The logarithm of what is added to every row's odds.
 RANGE_LIMITS = "range_limits"  # Each numeric column's largest scaled value, then what replaces a larger one.
+RANGE_GAPS = "range_gaps"  # Each numeric column's start and end of an open interval, then what replaces it.
 CATEGORY_SUBSTITUTES = "category_substitutes"  # The id that replaces all of each categorical column, or -1.
 ENTITY_BINS = "entity_bins"  # The bytes of `trees.entity_bins`: the bank's private statistics for the FOREST.
 HISTORY_BINS = "history_bins"  # The same for each row that they contain, without that row. See `Rows.keys`.
@@ -69,7 +70,7 @@ RATE_CALIBRATION = "rate_calibration"
 BLOCKS = (ENCODER, EMBEDDING, WEIGHTING, OFFSETS, HEAD, AUXILIARY)
 SCORED_BLOCKS = (ENCODER, EMBEDDING, HEAD)
 EXPORTED_BLOCKS = (
-    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS),
+    *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, RANGE_GAPS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS),
     *(ENTITY_BINS, HISTORY_BINS),
     *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT, ROW_SKETCH),
     HELD_OUT_FRAUD_COUNT,

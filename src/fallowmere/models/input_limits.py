@@ -3,7 +3,7 @@
 The newest frauds have no label yet, so a model learns that the last week or month is safe. Values beyond the
 training table get a substitute (`fallowmere.models.range_limits`), but new rows also share that week. The
 trusted rows show the error: they are more likely if the column is constant. Such a column, numeric or
-categorical, is then constant for all rows.
+categorical, is then constant for all rows. If too few trusted frauds decide that, the bank is told.
 """
 
 import logging
@@ -13,12 +13,19 @@ from itertools import compress
 
 import numpy as np
 
-from fallowmere.bilevel.problem import CATEGORY_SUBSTITUTES, RANGE_LIMITS, Arrays, Vector
+from fallowmere.bilevel.problem import CATEGORY_SUBSTITUTES, RANGE_GAPS, RANGE_LIMITS, Arrays, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
 from fallowmere.data.rows import Rows, concatenate_rows
 from fallowmere.models.indices import rank_keys
 from fallowmere.models.logistic import apply_sigmoid, fit_logistic, fit_shift
-from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits, select_values
+from fallowmere.models.range_limits import (
+    LOW_END_SCORE_RATIO,
+    NO_LIMIT,
+    apply_range_gaps,
+    apply_range_limits,
+    fit_range_limits,
+    select_values,
+)
 from fallowmere.models.row_identity import add_row_keys
 
 TRAIN_ROW_COUNTS, TRUSTED_ROW_COUNTS = (10_000, 50_000), (500, 2000)  # Fraud labels, and legitimate rows.
@@ -30,6 +37,9 @@ MIN_GAIN, MIN_FURTHER_GAIN = 5.0, 1.5
 TESTED_COUNT, MIN_EVIDENCE, QUANTILE_COUNT = 4, 6.0, 8
 # The fraud labels are in the periods that have labels, so a time hardly changes their logits: by about 0.3.
 MAX_FRAUD_DEVIATION = 1.0
+# The bank is told of a column that ends with scores below this share of the mean, unless the trusted rows
+# lose this many nats without it.
+MAX_DOUBTFUL_SCORE_RATIO, MIN_CONFIRMING_LOSS = 0.4, 3.0
 MAX_CATEGORY_COUNT = 128  # A column with more values is no week or month.
 NO_SUBSTITUTE, MAX_SUBSTITUTE = -1, 2**24  # A larger id is not exact in float32.
 
@@ -39,7 +49,9 @@ _logger = logging.getLogger(__name__)
 
 
 def apply_input_limits(rows: Rows, parameters: Arrays) -> Rows:
-    """Return `rows` under the RANGE_LIMITS and the CATEGORY_SUBSTITUTES that `parameters` may have."""
+    """Return `rows` under the RANGE_GAPS, RANGE_LIMITS and CATEGORY_SUBSTITUTES among `parameters`."""
+    if RANGE_GAPS in parameters:
+        rows = apply_range_gaps(rows, parameters[RANGE_GAPS])
     if RANGE_LIMITS in parameters:
         rows = apply_range_limits(rows, parameters[RANGE_LIMITS])
     if (ids := parameters.get(CATEGORY_SUBSTITUTES)) is not None:
@@ -50,7 +62,35 @@ def apply_input_limits(rows: Rows, parameters: Arrays) -> Rows:
 
 def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
     """Return the blocks for `apply_input_limits` that the bank needs. `compute_logits` may have any bias."""
-    rng = np.random.default_rng(0)
+    blocks, doubts = _examine_columns(bank, compute_logits)
+    if not blocks:
+        return {}
+    bounds = blocks[RANGE_LIMITS].reshape(2, -1)[0]
+    is_constant = np.append(bounds == -NO_LIMIT, blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE)
+    for name in compress(bank.train.schema.feature_columns, is_constant):
+        _logger.warning(
+            "warning: the scores ignore the column %r, because the trusted rows are far more likely without "
+            "it. If it reflects late labels, declare `time` and `label_delay_days`.",
+            name,
+        )
+    for doubt in doubts:
+        _logger.warning("warning: %s", doubt)
+    is_needed = {
+        RANGE_LIMITS: (bounds < NO_LIMIT).any(),
+        RANGE_GAPS: blocks[RANGE_GAPS].any(),
+        CATEGORY_SUBSTITUTES: (blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE).any(),
+    }
+    return {name: block for name, block in blocks.items() if is_needed[name]}
+
+
+def describe_doubtful_columns(bank: BankData, compute_logits: LogitFunction) -> list[str]:
+    """Return a text for each column whose low scores may be late labels, as far as the bank's rows show."""
+    return _examine_columns(bank, compute_logits)[1]
+
+
+def _examine_columns(bank: BankData, compute_logits: LogitFunction) -> tuple[Arrays, list[str]]:
+    """Return all blocks, or none if the training table lacks a label, and `describe_doubtful_columns`."""
+    rng, schema = np.random.default_rng(0), bank.train.schema
     train, trusted = (
         _draw_rows(bank.train, TRAIN_ROW_COUNTS, rng),
         _draw_rows(bank.trusted, TRUSTED_ROW_COUNTS, rng),
@@ -58,7 +98,7 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
     fraud_count = np.count_nonzero(train.label)
     legitimate, frauds = train[fraud_count:], train[:fraud_count]
     if not (len(legitimate) and len(frauds)):
-        return {}
+        return {}, []
     # The scores are calibrated on the trusted rows, which can be older than the training rows.
     reference = (
         trusted[trusted.label == 0] if bank.trusted.negative_count >= MIN_REFERENCE_ROWS else legitimate
@@ -66,29 +106,24 @@ def fit_input_limits(bank: BankData, compute_logits: LogitFunction) -> Arrays:
     reference = add_row_keys(reference[:MAX_REFERENCE_ROWS])
     label_rate = bank.train.positive_count / (bank.train.positive_count + bank.train.negative_count)
     shift = np.float32(fit_shift(compute_logits(reference), label_rate * len(reference), 0, np.inf))
-    limits, is_suspect = fit_range_limits(
+    ends = fit_range_limits(
         legitimate, frauds, reference, lambda rows: apply_sigmoid(compute_logits(rows) + shift)
     )
     blocks = {
-        RANGE_LIMITS: limits,
+        RANGE_LIMITS: ends.limits,
+        RANGE_GAPS: ends.gaps,
         CATEGORY_SUBSTITUTES: np.full(train.categorical.shape[1], NO_SUBSTITUTE, np.float32),
     }
-    if 0 < trusted.label.sum() < len(trusted):
-        blocks = _fix_columns(blocks, np.flatnonzero(is_suspect).tolist(), train, trusted, compute_logits)
-    is_constant = np.append(
-        blocks[RANGE_LIMITS][: len(is_suspect)] == -NO_LIMIT, blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE
-    )
-    for name in compress(bank.train.schema.feature_columns, is_constant):
-        _logger.warning(
-            "warning: the scores ignore the column %r, because the trusted rows are far more likely without "
-            "it. If it reflects late labels, declare `time` and `label_delay_days`.",
-            name,
-        )
-    is_needed = {
-        RANGE_LIMITS: (blocks[RANGE_LIMITS][: len(is_suspect)] < NO_LIMIT).any(),
-        CATEGORY_SUBSTITUTES: (blocks[CATEGORY_SUBSTITUTES] != NO_SUBSTITUTE).any(),
-    }
-    return {name: block for name, block in blocks.items() if is_needed[name]}
+    suspects = np.flatnonzero(ends.score_ratios < LOW_END_SCORE_RATIO).tolist()
+    blocks, undecided = _fix_columns(blocks, suspects, train, trusted, compute_logits)
+    return blocks, [
+        f"The scores fall to {ratio:.0%} of their mean where the values of {schema.numeric[index]!r} end, "
+        "and too few trusted frauds confirm that. If this column follows the calendar, the cause is late "
+        "labels, and the scores of new rows are too low by up to that ratio: declare `time` and "
+        "`label_delay_days`."
+        for index in undecided
+        if (ratio := ends.score_ratios[index]) < MAX_DOUBTFUL_SCORE_RATIO and not schema.label_delay_days
+    ]
 
 
 def _draw_rows(table: StratifiedRows, counts: tuple[int, int], rng: np.random.Generator) -> Rows:
@@ -98,20 +133,28 @@ def _draw_rows(table: StratifiedRows, counts: tuple[int, int], rng: np.random.Ge
 
 def _fix_columns(
     blocks: Arrays, suspects: list[int], train: Rows, trusted: Rows, compute_logits: LogitFunction
-) -> Arrays:
-    """Make columns constant while the trusted rows gain enough. Categorical ones have the last indices."""
+) -> tuple[Arrays, list[int]]:
+    """Make columns constant while the trusted rows gain enough. Categorical ones have the last indices.
+
+    Also return the remaining `suspects` that the trusted rows do not confirm.
+    """
+    has_both_labels = 0 < trusted.label.sum() < len(trusted)
+    if not (has_both_labels or suspects):
+        return blocks, []
     frauds = add_row_keys(train[np.flatnonzero(train.label > 0)[:MAX_REFERENCE_ROWS]])
     keyed_trusted = add_row_keys(trusted)
     fraud_logits = compute_logits(apply_input_limits(frauds, blocks))
 
     def measure_likelihood(candidate: Arrays) -> float:
-        # A free scale keeps an overconfident model from gaining by the loss of its best column.
-        logits = compute_logits(apply_input_limits(keyed_trusted, candidate))
         if np.std(compute_logits(apply_input_limits(frauds, candidate)) - fraud_logits) > MAX_FRAUD_DEVIATION:
             return -np.inf
+        if not has_both_labels:
+            return 0.0
+        # A free scale keeps an overconfident model from gaining by the loss of its best column.
+        logits = compute_logits(apply_input_limits(keyed_trusted, candidate))
         return fit_logistic((logits - logits.mean())[None], trusted.label)
 
-    evidence = _measure_missing_labels(train, trusted)
+    evidence = _measure_missing_labels(train, trusted) if has_both_labels else np.zeros(0, np.float32)
     others = [
         index for index in np.argsort(-evidence)[:TESTED_COUNT].tolist() if evidence[index] > MIN_EVIDENCE
     ]
@@ -124,12 +167,13 @@ def _fix_columns(
         likelihoods = np.array([measure_likelihood(candidate) for candidate in candidates])
         gains = likelihoods - log_likelihood - [cost for _, cost in options]
         if gains[best := int(gains.argmax())] <= 0:
-            break
+            is_undecided = likelihoods[len(others) :] > log_likelihood - MIN_CONFIRMING_LOSS
+            return blocks, list(compress(suspects, is_undecided))
         blocks, log_likelihood = candidates[best], likelihoods[best]
         others, suspects = (
             [index for index in part if index not in options[best][0]] for part in (others, suspects)
         )
-    return blocks
+    return blocks, []
 
 
 def _measure_missing_labels(train: Rows, trusted: Rows) -> Vector:
@@ -165,4 +209,4 @@ def _substitute_columns(blocks: Arrays, indices: list[int], frauds: Rows) -> Arr
                 ids[category_index] = value
         elif len(numbers := select_values(frauds.numeric, index)):
             limits[:, index] = -NO_LIMIT, np.quantile(numbers, 0.5, method="lower")
-    return {RANGE_LIMITS: limits.ravel(), CATEGORY_SUBSTITUTES: ids}
+    return blocks | {RANGE_LIMITS: limits.ravel(), CATEGORY_SUBSTITUTES: ids}

@@ -8,17 +8,27 @@ from fallowmere.data.formats.columns import encode_categories
 from fallowmere.data.formats.tables import read_batches
 from fallowmere.data.reader import encode_batch
 from fallowmere.errors import InputError
-from fallowmere.models.base_rate import MIN_CALIBRATED_FRAUD_COUNT, RateInterval, estimate_rate_interval
+from fallowmere.models.base_rate import (
+    MIN_CALIBRATED_FRAUD_COUNT,
+    RateInterval,
+    compute_logits,
+    estimate_rate_interval,
+)
+from fallowmere.models.input_limits import describe_doubtful_columns
 from fallowmere.models.row_identity import add_row_keys
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.training.blobs import SharedModel
 
 MAX_SEGMENT_COUNT = 12
+_MAX_LOGIT = 30
 
 
 def describe_fraud_rates(model: SharedModel, bank: LocalBank) -> list[str]:
-    """Return a line for the fraud rate of the bank's training table, and one for each large segment."""
+    """Return a line for the fraud rate of the bank's training table, and one for each large segment.
+
+    Further lines name what the trusted rows cannot decide.
+    """
     try:
         return _describe_tables(model, bank)
     except InputError as error:  # A stored head can be exported without its tables.
@@ -37,6 +47,9 @@ def _describe_tables(model: SharedModel, bank: LocalBank) -> list[str]:
     train_scores, trusted_scores = (architecture.score(parameters, rows) for rows in (train, trusted))
     overall = estimate_rate_interval(trusted_scores, trusted.label, train_scores, float(train.label.mean()))
     lines = [f"Fraud rate: {_format_interval(overall)}"]
+    lines += describe_doubtful_columns(
+        data, lambda rows: compute_logits(architecture.score(parameters, rows)).clip(-_MAX_LOGIT, _MAX_LOGIT)
+    )
     if note := overall.enrichment.describe_effect():
         return [*lines, note]
     segments, counts = np.unique(train.segment, return_counts=True)

@@ -20,6 +20,7 @@ from fallowmere.bilevel.problem import (
     FLOOR_LOGIT,
     FOREST,
     HEAD,
+    RANGE_GAPS,
     RANGE_LIMITS,
     TREE_WEIGHT,
     Arrays,
@@ -138,12 +139,16 @@ def _add_floor(graph: GraphBuilder, logits: str, floor: ArrayLike) -> str:
 
 
 def _add_scaling(graph: GraphBuilder, scaling: Scaling, parameters: Arrays) -> tuple[str, str]:
-    """Return the scaled values after `apply_range_limits`, and the null indicators."""
+    """Return the scaled values after `apply_input_limits`, and the null indicators."""
     value = graph.add_node("Div", graph.add_node("Sub", NUMERIC_INPUT, scaling.center), scaling.width)
     value = graph.add_node("Sub", graph.add_node("Asinh", value), scaling.mean)
     value = graph.add_node(
         "Clip", graph.add_node("Div", value, scaling.deviation), -SCALED_LIMIT, SCALED_LIMIT
     )
+    if RANGE_GAPS in parameters:
+        starts, ends, substitutes = parameters[RANGE_GAPS].reshape(3, -1)
+        is_above, is_below = graph.add_node("Greater", value, starts), graph.add_node("Less", value, ends)
+        value = graph.add_node("Where", graph.add_node("And", is_above, is_below), substitutes, value)
     if RANGE_LIMITS in parameters:
         limits, substitutes = parameters[RANGE_LIMITS].reshape(2, -1)
         value = graph.add_node("Where", graph.add_node("Greater", value, limits), substitutes, value)

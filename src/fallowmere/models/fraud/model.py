@@ -28,6 +28,7 @@ from fallowmere.bilevel.problem import (
     NOISE,
     OFFSET_MEANS,
     OFFSETS,
+    RANGE_GAPS,
     RANGE_LIMITS,
     SOURCE_WEIGHTS,
     TREE_WEIGHT,
@@ -248,6 +249,7 @@ class FraudModel:
     def _check_sizes(self, parameters: Arrays) -> None:
         """Raise `InputError` unless `parameters`, which may come from a file, fit the network."""
         sizes = self.block_sizes | {FLOOR_LOGIT: 1, TREE_WEIGHT: 1, RANGE_LIMITS: self.network.numeric_width}
+        sizes[RANGE_GAPS] = 3 * (self.network.numeric_width // 2)
         sizes[CATEGORY_SUBSTITUTES] = self.network.categorical_count
         for name, size in sizes.items():
             if name in parameters and parameters[name].size != size:
