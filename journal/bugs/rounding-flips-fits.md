@@ -16,7 +16,7 @@ Models of earlier revisions keep their solver.
 
 **What failed.** A second start at the prior's mean stayed in the wrong minimum in eight synthetic cases that the present start solves.
 
-**Tests that measured chance.** Four now measure what a bank gets by default, with the same data and limits. Their plain forms stay, as expected failures that are not strict: the count of a plain run is an open bug.
+**Tests that measured chance.** Four now measure what a bank gets by default, with the same data and limits. Their plain forms stayed as expected failures. The last three pass since [a plain upload's factor is bounded](uneven-banks-undercounted.md) and [the server's step is limited](server-step-overshoots.md).
 
 | Test | Before | Now |
 | --- | --- | --- |

@@ -36,6 +36,15 @@ With 4% fraud at all banks, it rose from 0.325 to 0.328 on one seed. Runs on loa
 **Cost.** The sums show the consortium's number of fraud labels, as those of the trees already did. In a consortium with an N below 8,000, a hostile bank can claim to be the large one.
 With updates at the norm limit, it then leaves 16 small banks an average precision of 0.13 after 30 rounds, instead of 0.18.
 
-**Open.** Plain uploads do not carry the count, because an aggregator could average its factor out. No estimator can do better: the aggregator sees all that the server sees, and the total of three banks, or of one large one, is nearly a single bank's count.
+**Plain uploads.** They carried only the logarithm, with a fixed log-normal factor of deviation 1.7. Three banks counted 0.8 to 17 times their fraud labels, and one large bank a seventh.
+From revision 6 on they also carry the count, with the same fixed factor, so the second value reveals nothing more. That factor's logarithm is uniform within 1.45, which is about the narrowest
+distribution whose median error at one bank stays above a factor of 2. The estimate is then within a factor of 4.3 of a masked run's, and for three equal banks its logarithm has the deviation 0.48 instead of 0.98.
+The plain forms of the tests in [rounding-flips-fits.md](rounding-flips-fits.md) are ordinary tests again.
 
-**Tests.** `tests/stages/test_uneven_banks.py`, `test_masked_census_counts_at_least_half_of_the_sum`.
+That costs privacy. From this value alone, an aggregator's median error falls from a factor of 3.1 to 2.1, and it gets a certain range. The gradients of the built-in model already give it 1.1 to 1.75
+([label-privacy.md](../label-privacy.md)); those of custom models were not measured. The only new runs with plain uploads of this algorithm are those of large custom models.
+I rejected the deviation 0.6 of the masked summand, which would have given 1.5.
+
+**Open.** With one large bank, a plain run's count is still off by that bank's factor, up to 4.3. No estimator can do better without giving up the factor: the aggregator sees all that the server sees, and the total is that bank's count.
+
+**Tests.** `tests/stages/test_uneven_banks.py`, `tests/training/test_plain_census.py` and the census tests of `tests/bilevel/test_default.py`. The open case is in `tests/training/test_known_issues.py`.

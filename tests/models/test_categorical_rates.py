@@ -8,7 +8,7 @@ from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.stratified import CalibrationRows
 from tests.models.test_fraud_model import score_test_rows
 from tests.support.frame_banks import read_test_column, write_banks
-from tests.support.synthetic_banks import MASKED_AND_PLAIN, run_simulator
+from tests.support.synthetic_banks import run_simulator
 
 RATES = np.tile([0.05, 0.0025], 40)
 
@@ -18,7 +18,8 @@ RATES = np.tile([0.05, 0.0025], 40)
     [
         ((), 1, "local", False),
         (("noise",), 1, "local", False),
-        *(pytest.param((), 2, "global", *item.values, marks=item.marks) for item in MASKED_AND_PLAIN),
+        ((), 2, "global", True),
+        ((), 2, "global", False),
     ],
 )
 def test_each_category_gets_its_share_of_the_frauds(tmp_path, numeric, source_count, head, is_masked):

@@ -17,15 +17,7 @@ from fallowmere.training.simulator import Simulator
 
 SOURCES = np.array(["clean", "mixed", "noisy"])
 MERCHANT_COUNT = 200
-# For `is_masked`. The secret factors of a few plain uploads can make the priors several times too weak.
-MASKED_AND_PLAIN = [
-    pytest.param(True, id="masked"),
-    pytest.param(
-        False,
-        id="plain",
-        marks=pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/rounding-flips-fits.md"),
-    ),
-]
+MASKED_AND_PLAIN = [pytest.param(True, id="masked"), pytest.param(False, id="plain")]  # For `is_masked`.
 
 
 @dataclass(frozen=True)
