@@ -1,5 +1,6 @@
 """Assembles and runs an aggregator."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from functools import partial
 
@@ -40,6 +41,8 @@ async def run_aggregator(node: NodeConfig) -> None:
         stack.enter_context(threadpool_limits(1, "blas"))
         stack.enter_context(lock_directory(node.state_directory))
         open_event_log(node.state_directory)
+        # All aggregators learn of a revocation at once, so slow disks would stop all their event loops.
+        node.revocations.run_write = stack.enter_context(ThreadPoolExecutor(1, "revocations")).submit
         coordinator_session = await stack.enter_async_context(
             create_session(node.credentials, Role.COORDINATOR)
         )

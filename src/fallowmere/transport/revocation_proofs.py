@@ -47,7 +47,10 @@ class RevocationProof:
     def store_proof(self, proof: bytes) -> None:
         """Replace `content`, even if it cannot be stored."""
         self.content = proof
+        self._revocations.run_write(self._write_content)
+
+    def _write_content(self) -> None:
         try:
-            write_atomically(self._path, proof)
+            write_atomically(self._path, self.content)
         except OSError as error:
             log_event("revocations_not_stored", error=str(error))

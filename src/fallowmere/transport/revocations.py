@@ -46,6 +46,7 @@ class Revocations:
 
     Attributes:
         serials_by_server: The certificate that each server presented in its latest handshake.
+        run_write: Calls a function that stores revocations. A replacement may do that later, in order.
 
     Args:
         storage_path: Keeps what `add` learns for the next start. It is a cache: a damaged one is ignored.
@@ -69,6 +70,7 @@ class Revocations:
         self._updates = Signal()
         self._observers: list[Callable[[], None]] = []
         self.serials_by_server: dict[str, int] = {}
+        self.run_write: Callable[[Callable[[], None]], object] = lambda write: write()
         self._peers: set[tuple[str, int]] = set()
 
     def __contains__(self, serial: object) -> bool:
@@ -86,14 +88,9 @@ class Revocations:
         try:
             for observer in self._observers:
                 observer()
-            if self._storage_path is not None:
-                write_atomically(self._storage_path, encode_revocation_list(self.serials))
         except OSError as error:
             log_event("revocations_not_stored", error=str(error))
-        if self._bundle_path is not None:
-            with suppress(OSError, InputError):
-                all_serials = self.serials | read_revocation_list(self._bundle_path)
-                write_atomically(self._bundle_path, encode_revocation_list(all_serials))
+        self.run_write(self._store_serials)
 
     def add_observer(self, observer: Callable[[], None]) -> None:
         """Call `observer` whenever `serials` has grown."""
@@ -123,3 +120,14 @@ class Revocations:
     def is_rejected_server(self, name: str) -> bool:
         """Return whether the latest certificate that the server `name` presented is revoked."""
         return self.serials_by_server.get(name) in self.serials
+
+    def _store_serials(self) -> None:
+        try:
+            if self._storage_path is not None:
+                write_atomically(self._storage_path, encode_revocation_list(self.serials))
+        except OSError as error:
+            log_event("revocations_not_stored", error=str(error))
+        if self._bundle_path is not None:
+            with suppress(OSError, InputError):
+                all_serials = self.serials | read_revocation_list(self._bundle_path)
+                write_atomically(self._bundle_path, encode_revocation_list(all_serials))
