@@ -88,7 +88,7 @@ class AggregatorState:
         self.batch_sums: dict[str, BatchSum] = {}
         self.catalog = Catalog()
         self.catalog_blobs: frozenset[str] = frozenset()
-        self._spool_directory = spool_directory
+        self.spool_directory = spool_directory
         self._decoder = ThreadPoolExecutor(max_workers=1, thread_name_prefix="decoder")
         self._directives = Signal()
         self._metered_bytes = 0
@@ -234,7 +234,7 @@ class AggregatorState:
             asyncio.get_running_loop().call_later(
                 PREPARATION_DELAY_SECONDS, self._decoder.submit, reader.prepare_checks
             )
-        return Accumulator(head.round + 1, reader, self._spool_directory)
+        return Accumulator(head.round + 1, reader, self.spool_directory)
 
     def _announce_change(self) -> None:
         for listener in self.directive_listeners:
@@ -260,7 +260,7 @@ class AggregatorState:
             self.upstream.evict_blobs()
             if self.core.failure:
                 with suppress(OSError):
-                    await asyncio.to_thread(probe_spool, self._spool_directory, self._probe_bytes)
+                    await asyncio.to_thread(probe_spool, self.spool_directory, self._probe_bytes)
                     self.core.failure = None
                     log_event("spool_recovered")
 

@@ -1,7 +1,12 @@
 """Uploads: admitted or refused by their offer, then read, validated and summed."""
 
 import asyncio
+import os
+import tempfile
 import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from typing import IO
 
 from aiohttp import web
 
@@ -9,6 +14,7 @@ from fallowmere.aggregator.requests import RequestReader
 from fallowmere.aggregator.state import AggregatorState
 from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
+from fallowmere.hashing import Buffer
 from fallowmere.protocol.aggregator import Admission
 from fallowmere.protocol.bank_messages import Chunk, Continue, Offer, Receipt
 from fallowmere.protocol.refusals import Reason, RefusalError
@@ -18,6 +24,8 @@ from fallowmere.transport.wire import WRITE_CHUNK_BYTES
 
 # Further uploads are not read while payloads of this total size are in memory.
 MAX_BUFFERED_BYTES = 128_000_000
+# A larger payload arrives in a file. A few slow banks would otherwise take all that memory from the others.
+MAX_DIRECT_PAYLOAD_BYTES = 4_000_000
 
 
 class Upload:
@@ -53,34 +61,69 @@ class UploadReceiver:
         admission = self._state.core.admit_upload(peer.name, offer, time.monotonic(), peer.serial)
         if not isinstance(admission, Admission):
             return Receipt(is_duplicate=True)
-        reserved_bytes = 0
-        try:
+        with ExitStack() as resources:
+            resources.callback(self._finish_upload, admission)
             for listener in self._state.offer_listeners:
                 listener(offer)
-            await self._buffer_releases.wait_until(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
-            reserved_bytes = offer.size
-            self._buffered_bytes += reserved_bytes
-            payload = await _read_payload(request, reader, upload, admission.grant.deadline)
-        except BaseException:
-            self._finish_upload(admission, reserved_bytes)
-            raise
-        # A payload that arrived whole is kept even if the connection is lost: the bank has paid for it.
-        task = asyncio.create_task(self._add_payload(admission, payload))
+            payload, write = await self._open_buffer(offer, resources)
+            await _read_payload(request, reader, upload, admission.grant.deadline, write)
+            # A payload that arrived whole is kept even if the connection is lost: the bank has paid for it.
+            task = asyncio.create_task(self._add_payload(admission, payload, resources.pop_all()))
         self._tasks.add(task)
         task.add_done_callback(self._forget_task)
         await asyncio.shield(task)
         return Receipt(is_duplicate=False)
 
-    async def _add_payload(self, admission: Admission, payload: bytearray) -> None:
-        offer, arrived_at = admission.offer, time.time()
+    async def _open_buffer(
+        self, offer: Offer, resources: ExitStack
+    ) -> tuple[bytearray | IO[bytes], Callable[[Buffer], None]]:
+        """Return what will hold the payload of `offer`, and the function that appends to it."""
+        if offer.size <= MAX_DIRECT_PAYLOAD_BYTES:
+            await self._reserve_memory(offer.size, resources)
+            payload = bytearray()
+            return payload, payload.extend
+        with self._report_spool_failure(offer):
+            file = resources.enter_context(
+                tempfile.TemporaryFile(buffering=0, dir=self._state.spool_directory)  # noqa: SIM115
+            )
+
+        def write_chunk(content: Buffer) -> None:
+            with self._report_spool_failure(offer):
+                remainder = memoryview(content)
+                while remainder:
+                    remainder = remainder[file.write(remainder) :]
+
+        return file, write_chunk
+
+    async def _reserve_memory(self, byte_count: int, resources: ExitStack) -> None:
+        def release_memory() -> None:
+            self._buffered_bytes -= byte_count
+            self._buffer_releases.notify()
+
+        await self._buffer_releases.wait_until(lambda: self._buffered_bytes < MAX_BUFFERED_BYTES)
+        self._buffered_bytes += byte_count
+        resources.callback(release_memory)
+
+    @contextmanager
+    def _report_spool_failure(self, offer: Offer) -> Iterator[None]:
         try:
-            evidence = await self._state.add_payload(offer, payload)
-            self._state.core.accept_upload(admission, time.monotonic(), evidence)
+            yield
         except OSError as error:
             self._state.report_failure(str(error), offer.size)
             raise RefusalError(Reason.UNAVAILABLE, f"the aggregator cannot store uploads: {error}") from error
-        finally:
-            self._finish_upload(admission, offer.size)
+
+    async def _add_payload(
+        self, admission: Admission, received: bytearray | IO[bytes], resources: ExitStack
+    ) -> None:
+        offer, arrived_at = admission.offer, time.time()
+        with resources, self._report_spool_failure(offer):
+            if isinstance(received, bytearray):
+                payload: Buffer = received
+            else:
+                await self._reserve_memory(offer.size, resources)
+                payload = await asyncio.to_thread(os.pread, received.fileno(), offer.size, 0)
+            evidence = await self._state.add_payload(offer, payload)
+            self._state.core.accept_upload(admission, time.monotonic(), evidence)
         log_event(
             "upload_accepted",
             bank=offer.bank,
@@ -93,11 +136,9 @@ class UploadReceiver:
             arrived_at=arrived_at,
         )
 
-    def _finish_upload(self, admission: Admission, reserved_bytes: int) -> None:
+    def _finish_upload(self, admission: Admission) -> None:
         self._state.core.finish_upload(admission)
         self._state.changes.notify()
-        self._buffered_bytes -= reserved_bytes
-        self._buffer_releases.notify()
 
     def _forget_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
@@ -107,15 +148,19 @@ class UploadReceiver:
 
 
 async def _read_payload(
-    request: web.Request, reader: RequestReader, upload: Upload, deadline: float
-) -> bytearray:
+    request: web.Request,
+    reader: RequestReader,
+    upload: Upload,
+    deadline: float,
+    write: Callable[[Buffer], None],
+) -> None:
     size = upload.offer.size
     wait_for_turn = start_transfer(request, size)
     await wait_for_turn()
     if not upload.offer.is_eager:
         upload.is_in_transit = True
         await send_frame(reader.socket, Continue())
-    payload, offset = bytearray(size), 0
+    offset = 0
     try:
         while offset < size:
             if offset >= WRITE_CHUNK_BYTES:
@@ -128,7 +173,8 @@ async def _read_payload(
             end = upload.received_bytes
             if end > size:
                 raise RefusalError(Reason.OVERSIZED, f"the payload has more than the offered {size} bytes")
-            payload[offset:end], offset = chunk.content, end
+            write(chunk.content)
+            offset = end
             if chunk.is_last:
                 break
     except TimeoutError:
@@ -136,4 +182,3 @@ async def _read_payload(
             raise RefusalError(Reason.INVALID_GRANT, "the grant expired before the payload arrived") from None
     if offset < size:
         raise RefusalError(Reason.TRUNCATED, f"the payload stopped after {offset} of {size} bytes")
-    return payload

@@ -97,8 +97,8 @@ class NormCheck:
     def __init__(self, layout: MaskedLayout, challenge: bytes) -> None:
         self.layout = layout
         self._challenge = challenge
-        parts, stream = layout.rotated_parts, KeyStream(challenge, "norm check")
-        stream.read_bytes(sum(_count_sample_bytes(part) for part, _, _ in parts))
+        parts = layout.rotated_parts
+        stream = KeyStream(challenge, "norm check", sum(_count_sample_bytes(part) for part, _, _ in parts))
         signs = _draw_coefficients(SKETCH_SIZE * layout.checked_count, stream)
         self._projection = signs.reshape(SKETCH_SIZE, -1).astype(np.float32)
         # A checksum may be any element, so it has no norm.

@@ -26,11 +26,13 @@ def hash_fields(purpose: str, *fields: object) -> bytes:
 
 
 class KeyStream:
-    """AES-256 in counter mode, under a key that is derived from `seed` and `purpose`."""
+    """AES-256 in counter mode, under a key that is derived from `seed` and `purpose`, from byte `offset`."""
 
-    def __init__(self, seed: bytes, purpose: str) -> None:
-        cipher = Cipher(algorithms.AES(hash_fields(purpose, seed)), modes.CTR(bytes(16)))
-        self._encryptor = cipher.encryptor()
+    def __init__(self, seed: bytes, purpose: str, offset: int = 0) -> None:
+        counter = (offset // _BLOCK_BYTES).to_bytes(_BLOCK_BYTES)
+        self._encryptor = Cipher(algorithms.AES(hash_fields(purpose, seed)), modes.CTR(counter)).encryptor()
+        if offset:
+            self.read_bytes(offset % _BLOCK_BYTES)
 
     def read_bytes(self, count: int) -> bytes:
         """Return the next `count` bytes."""
@@ -69,6 +71,7 @@ class KeyStream:
     def _read_array(self, byte_count: int) -> NDArray[np.uint8]:
         # `update_into` demands room for one more block.
         output = np.empty(byte_count + _BLOCK_BYTES, np.uint8)
-        zeros = _ZEROS[:byte_count] if byte_count <= len(_ZEROS) else bytes(byte_count)
-        self._encryptor.update_into(zeros, output.data)
+        # Each call may hold the GIL, which the event loop needs.
+        for start in range(0, byte_count, len(_ZEROS)):
+            self._encryptor.update_into(_ZEROS[: byte_count - start], output.data[start:])
         return output[:byte_count]
