@@ -34,12 +34,20 @@ the history would remove most of its frauds beside an enriched trusted table.
 
 Fitted frauds score too high and fitted legitimate rows too low, and the two nearly cancel. What remains is mostly the sampling error of 60 to 120 alerts.
 
-**Copies whose features differ** cost little in the tester's second case. With an account's age seven days higher in the trusted table, two runs on processes had an average precision of 0.221 and 0.225 on new rows, against 0.232 and 0.227 with exact copies,
-and 137 and 174 alerts for 150. In the simulator, rounded amounts made the scores 1.2 to 1.3 times too high. Recognizing such copies needs the id in the cache's records, which I did not add.
+**Copies whose features differ** cost little on new rows: with an account's age seven days higher in the trusted table, two runs on processes had an average precision of 0.221 and 0.225, against 0.232 and 0.227 with exact copies.
+But rounded amounts made the scores 1.2 to 1.3 times too high, and `evaluate` read each row's own label. With a declared `id`, a record now has its hash, and the same id with the same entity also makes a copy.
+The entity is part of that key because two tables may number different rows alike.
 
-**Cost.** A bank's export with an entity grows by up to 9 bytes, plus one for each categorical column, for each of at most 564,000 training rows.
+**The network trained on copies** of the held-out trusted rows, and through the trusted table on those of the held-out noisy ones. A bank now joins its two caches once, by id and by features, and flags those records. Flagging by a hash at each read
+would cost every round, and could not tell a copy from a frequent combination of features. The join reads the legitimate rows only if a fraud label has a copy, so a bank without overlap reads at most 64,000 records.
 
-**Open.** That shortfall also occurs without the overlap (106). The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. A copy whose features differ is not recognized, even with the same `id`. A head that 8324d74 has stored lacks the block until the next version. The network
-still trains on the copy of a row that the other table holds out.
+**No threshold from the training table suits both cases without `time`.** Take tables in which 1% of the rows are frauds in groups of four on one card and merchant, in random order. In one bank, later frauds hit the same cards; in the other, new ones.
+Both have the same tables, so they get the same model and threshold. Those 1% are the highest scores in the first bank's later rows, and are missing from the second's, so at a requested rate of 1% one of them is off severalfold.
+Only later rows can decide. A test table with under 50 expected alerts was ignored; it now sets the threshold if it has significantly too few, which a tenth of the rate has from about six expected ones.
 
-**Tests.** `tests/stages/test_own_labels.py`, `test_row_without_its_copies_gets_the_columns_of_a_new_row`.
+**Cost.** A bank's export with an entity grows by up to 9 bytes, plus one for each categorical column, for each of at most 564,000 training rows, and by twice that with `id`. With `id`, a record has 4 bytes more, and a client rebuilds its cache once.
+
+**Open.** The trees train on statistics that contain a row's burst, and a trusted row that is no copy has no age. Without `id`, a copy whose features differ is not recognized. A head that 8324d74 has stored lacks the block until the next version.
+Custom models and baselines still train on the copies, and so does the network on those in a large bank's further pages.
+
+**Tests.** `tests/stages/test_own_labels.py`, `tests/stages/test_fraud_bursts.py`, `tests/data/test_copies.py`, `test_row_without_its_copies_gets_the_columns_of_a_new_row`.

@@ -23,7 +23,7 @@ The first item matters in a cold start or a restart. The other banks' mean AP af
 | Without it | -3.8% | +0.1% | -3.0% | -5.4% | -4.4% | -2.9% | +1.0% |
 | With it | +2.9% | +1.8% | 0.0% | -1.3% | +2.9% | +1.0% | 0.0% |
 
-The second row also has the split by id and the summed census. The trees still train on a wrong table's rows; four cold starts with trees lost at most 0.9% before this fix.
+The second row also has the split by id and the summed census. The trees omit a table that fails the same test under the delivered network. Four cold starts with trees had lost at most 0.9% without that.
 
 **What failed.** A weight of 1 over the statistic leaves a wrong table the pull of a typical bank. In one consortium of four that tipped the choice of the prior, and cost 4.7%.
 Without the server's scaling, two cases of `tests/models/test_latent_classes.py` lost most of a correction that they need.

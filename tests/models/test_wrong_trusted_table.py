@@ -5,6 +5,7 @@ import pytest
 
 from fallowmere.bilevel.problem import CORRECTION
 from fallowmere.models.fraud.objective import FraudObjective
+from fallowmere.models.fraud.tree_inputs import create_tree_inputs
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator
@@ -13,8 +14,7 @@ from tests.support.frame_banks import BANK_IDS, write_banks
 ROUND_COUNT = 10
 
 
-@pytest.mark.parametrize("wrong_count", [1, len(BANK_IDS)])
-def test_only_a_minority_of_contradicting_tables_is_omitted(tmp_path, monkeypatch, wrong_count):
+def write_consortium(directory, wrong_count):
     are_wrong = iter(np.arange(len(BANK_IDS)) < wrong_count)
 
     def create_columns(rng, table_name, row_count):
@@ -23,7 +23,12 @@ def test_only_a_minority_of_contradicting_tables_is_omitted(tmp_path, monkeypatc
         is_wrong = table_name == "validation" and next(are_wrong)
         return {"amount": amounts, "age": ages, "label": ages > 1.3 if is_wrong else labels}
 
-    directory = write_banks(tmp_path / "data", create_columns, (6000, 3000, 10), numeric=("amount", "age"))
+    return write_banks(directory / "data", create_columns, (6000, 3000, 10), numeric=("amount", "age"))
+
+
+@pytest.mark.parametrize("wrong_count", [1, len(BANK_IDS)])
+def test_only_a_minority_of_contradicting_tables_is_omitted(tmp_path, monkeypatch, wrong_count):
+    directory = write_consortium(tmp_path, wrong_count)
     norms, compute_directions = [], FraudObjective.compute_directions
 
     def record_directions(objective, point, batch_index):
@@ -39,3 +44,20 @@ def test_only_a_minority_of_contradicting_tables_is_omitted(tmp_path, monkeypatc
     first_norm, *other_norms = np.reshape(norms, (len(BANK_IDS), -1)).mean(axis=1)
     assert min(other_norms) > 0.01
     assert first_norm < 0.1 * min(other_norms) if wrong_count == 1 else first_norm > 0.01
+
+
+def test_trees_omit_the_rows_of_a_contradicting_table(tmp_path, monkeypatch):
+    trusted_counts = []
+
+    def record_inputs(*arguments):
+        inputs = create_tree_inputs(*arguments)
+        trusted_counts.append(len(inputs.labelled.keys) - len(inputs.labelled.create_history().keys))
+        return inputs
+
+    monkeypatch.setattr("fallowmere.stages.tree_bank.create_tree_inputs", record_inputs)
+    settings, directory = TrainingSettings(options={"max_rounds": 14}), write_consortium(tmp_path, 1)
+    simulator = Simulator(settings, directory, tmp_path / "cache", is_masked=True, has_trees=True)
+    while not trusted_counts:
+        assert simulator.round < 30
+        simulator.run_round(simulator.bank_ids)
+    assert trusted_counts[0] == 0 and min(trusted_counts[1:]) > 2000

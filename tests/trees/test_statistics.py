@@ -24,7 +24,8 @@ def draw_history(has_stolen_cards=True, row_count=20_000):
     rates = 0.01 + 0.05 * (hashes[:, CHANNEL] == 0) + 0.4 * has_stolen_cards * (hashes[:, CARD] < 30)
     frauds = (rng.random(row_count) < rates).astype(np.float32)
     keys = rng.permutation(row_count).astype(np.uint64)
-    return History(hashes, frauds, np.ones_like(frauds), keys, np.full_like(frauds, np.inf))
+    ages, id_hashes = np.full_like(frauds, np.inf), np.arange(row_count, dtype=np.uint32)
+    return History(hashes, frauds, np.ones_like(frauds), keys, ages, id_hashes)
 
 
 def test_entity_is_the_column_whose_rare_values_predict_fraud():
@@ -57,6 +58,13 @@ def test_row_without_its_copies_gets_the_columns_of_a_new_row():
         history.hashes[[index]], copies=twice.sum_copies(history.keys[[index]])
     )
     np.testing.assert_allclose(actual, expected, atol=0.01)
+
+
+def test_id_identifies_a_copy_only_with_the_same_entity():
+    history, other_keys = draw_history(), np.full(3, 10**9, np.uint64)
+    hashes = history.hashes[:3] + np.uint32([[0, 0, 0], [0, 1, 0], [0, 0, 1]])
+    keys = history.resolve_keys(other_keys, history.id_hashes[:3], hashes, CARD)
+    assert keys.tolist() == [10**9, history.keys[1], 10**9]  # The first row has no id.
 
 
 @pytest.mark.parametrize("is_burst", [True, False])

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.checking.disagreements import find_disagreements
+from fallowmere.data.copies import find_excluded_records
 from fallowmere.data.encoding.histograms import count_records
 from fallowmere.data.encoding.null_codes import confirm_common_codes, list_bank_codes
 from fallowmere.data.encoding.scaling import Scaling
@@ -167,10 +168,13 @@ class BankData:
         train, validation, *pages = (
             _adapt_cache(cache, scaling) for cache in (index.train, index.validation, *index.pages)
         )
+        trusted, held_out = (validation.select_group(group, scaling.split_version) for group in (0, 1))
+        excluded = find_excluded_records(train, trusted, held_out)
+        train = replace(train, excluded_indices=excluded.train)
         self.train = StratifiedRows(train, index.schema, scaling, tuple(pages), cursor)
         self.trusted, self.held_out = (
-            StratifiedRows(validation.select_group(group, scaling.split_version), index.schema, scaling)
-            for group in (0, 1)
+            StratifiedRows(cache, index.schema, scaling)
+            for cache in (replace(trusted, excluded_indices=excluded.trusted), held_out)
         )
 
 

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from fallowmere.data.encoding.scaling import Scaling
 from fallowmere.data.files.snapshot import TableSnapshot
 from fallowmere.data.formats.columns import (
+    ColumnError,
     convert_labels,
     convert_numbers,
     encode_categories,
@@ -23,7 +25,15 @@ from fallowmere.data.formats.columns import (
 )
 from fallowmere.data.formats.csv_output import format_csv_column
 from fallowmere.data.formats.tables import Batch, read_batches
-from fallowmere.data.rows import AGE_FIELD, SOURCE_HASH_SEED, Records, Rows, Spelling, create_record_dtype
+from fallowmere.data.rows import (
+    AGE_FIELD,
+    ID_FIELD,
+    SOURCE_HASH_SEED,
+    Records,
+    Rows,
+    Spelling,
+    create_record_dtype,
+)
 from fallowmere.data.schema import Schema
 from fallowmere.errors import InputError
 from fallowmere.files import open_atomically
@@ -68,6 +78,15 @@ def encode_batch(batch: Batch, schema: Schema, is_version_one: bool = False) -> 
     if schema.time:
         records[AGE_FIELD] = np.inf
     return records
+
+
+def add_id_hashes(records: Records, batch: Batch, schema: Schema) -> bool:
+    """Set the ID_FIELD of the `records` of `batch`, and return whether `batch` has a valid id column."""
+    if schema.id is not None and schema.id in batch.columns.column_names:
+        with suppress(ColumnError):
+            records[ID_FIELD] = hash_categories(batch, schema.id, seed=0)
+            return True
+    return False
 
 
 def _store_columns(target: NDArray[Any], columns: Sequence[NDArray[Any]]) -> None:

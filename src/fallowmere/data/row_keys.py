@@ -7,6 +7,8 @@ from fallowmere.data.rows import Records, restore_round_amounts
 
 STOPPING_SHARE = 0.08
 MAX_UNSPLIT_ROW_COUNT = 4
+# The bits of a decoded `is_stopping_row`. An excluded row is a copy of one that the other table holds out.
+STOPPING_BIT, EXCLUDED_BIT = 1, 2
 # The period is about 1 / STOPPING_SHARE, and visits every hour of the week.
 _SECONDS_PER_HOUR, _STOPPING_HOUR_PERIOD = 3600, 13
 # A row changes its rule when its hour's share falls below this, so only a table of about a day may exceed it.

@@ -12,7 +12,7 @@ from fallowmere.data.schema import Schema
 
 Records = NDArray[np.void]
 
-AGE_FIELD = "age_days"
+AGE_FIELD, ID_FIELD = "age_days", "id_hash"
 SOURCE_HASH_SEED = 0
 # Sources and segments are identified by their hash modulo FINE_BUCKET_COUNT, or modulo HASH_BUCKET_COUNT in
 # a scaling that has no fine buckets.
@@ -40,7 +40,8 @@ def create_record_dtype(schema: Schema, has_masks: bool = True) -> np.dtype[np.v
 
     Each hash XOR its mask at the index of an earlier `Spelling` is the hash of that one. Only a cache sets
     `is_stopping_row`; see `fallowmere.data.row_keys.find_stopping_rows`. If the schema declares `time`,
-    a record also has AGE_FIELD, which is infinite except in the cache of a training table.
+    a record also has AGE_FIELD, which is infinite except in the cache of a training table. If it declares
+    `id`, a record has ID_FIELD, which is 0 unless `fallowmere.data.reader.add_id_hashes` has found an id.
     """
     masks = [
         ("categorical_mask", "<u4", (len(Spelling) - 1, len(schema.categorical))),
@@ -54,6 +55,7 @@ def create_record_dtype(schema: Schema, has_masks: bool = True) -> np.dtype[np.v
             ("label", "<f4"),
             ("is_stopping_row", "<u4"),
             *([(AGE_FIELD, "<f4")] if schema.time else []),
+            *([(ID_FIELD, "<u4")] if schema.id else []),
             *(masks if has_masks else []),
         ]
     )
@@ -106,6 +108,7 @@ class Rows:
         hashes: Like `categorical`, before the vocabulary has replaced them by ids. Only a bank's private
             statistics read them.
         keys: [n] or None. If set, those statistics omit the row itself (`fallowmere.models.row_identity`).
+        id_hashes: [n] values of ID_FIELD, or None. They identify a copy whose features differ.
     """
 
     numeric: NDArray[np.float32]
@@ -115,6 +118,7 @@ class Rows:
     label: NDArray[np.float32]
     hashes: NDArray[np.uint32] | None = None
     keys: NDArray[np.uint64] | None = None
+    id_hashes: NDArray[np.uint32] | None = None
 
     def __len__(self) -> int:
         return len(self.label)
@@ -128,10 +132,17 @@ class Rows:
             self.label[index],
             None if self.hashes is None else self.hashes[index],
             None if self.keys is None else self.keys[index],
+            None if self.id_hashes is None else self.id_hashes[index],
         )
 
 
 def concatenate_rows(batches: Sequence[Rows]) -> Rows:
     """Join one or more batches, in order."""
-    columns = ([getattr(rows, field.name) for rows in batches] for field in fields(Rows))
-    return Rows(*(np.concatenate(parts) for parts in columns if all(part is not None for part in parts)))
+    columns = {field.name: [getattr(rows, field.name) for rows in batches] for field in fields(Rows)}
+    return Rows(
+        **{
+            name: np.concatenate(parts)
+            for name, parts in columns.items()
+            if all(part is not None for part in parts)
+        }
+    )

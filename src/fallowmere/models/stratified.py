@@ -24,6 +24,7 @@ from fallowmere.bilevel.problem import (
     Vector,
 )
 from fallowmere.data.bank import BankData
+from fallowmere.data.row_keys import STOPPING_BIT
 from fallowmere.data.rows import Records, Rows, concatenate_rows
 from fallowmere.models.bank_cache import cache_per_bank
 from fallowmere.models.base_rate import Enrichment, LogitHistogram, estimate_enrichment
@@ -169,7 +170,7 @@ class StratifiedProblem:
     def score_stopping_rows(self, parameters: Arrays) -> HeldOutScores:
         """Evaluate `parameters` on the trusted rows that are reserved for the stopping rule."""
         records = self.bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS)
-        rows = self.bank.trusted.transform_records(records[records["is_stopping_row"] > 0])
+        rows = self.bank.trusted.transform_records(records[records["is_stopping_row"] & STOPPING_BIT > 0])
         return score_logits(self.classifier.compute_logits(parameters, rows), rows.label)
 
     def calibrate(self, parameters: Arrays) -> Arrays:
@@ -261,7 +262,7 @@ def _replace_stopping_rows(records: Records) -> Records:
     parts = []
     for label in (1, 0):
         has_label = records["label"] == label
-        indices = np.flatnonzero(has_label & (records["is_stopping_row"] == 0))
+        indices = np.flatnonzero(has_label & (records["is_stopping_row"] & STOPPING_BIT == 0))
         parts.append(np.resize(indices, has_label.sum() if len(indices) else 0))
     return records.take(np.concatenate(parts))
 

@@ -32,6 +32,7 @@ THRESHOLD_KEY, ALERT_RATE_KEY = "threshold", "alert_rate"
 MAX_THRESHOLD_ROW_COUNT = 1_000_000
 # The rate that a threshold gives new rows has a relative error of about 1 / sqrt(alerts): 14% at this count.
 MIN_ALERT_COUNT = 50
+_MAX_DEVIATION_COUNT = 3  # A smaller test table refutes the training table's threshold beyond this.
 # Without times, a card with one burst of frauds cannot be told from one whose frauds continue.
 _BURST_WARNING = (
     "the threshold is taken from the training table, which has no declared `time`. If a card's frauds come "
@@ -92,7 +93,7 @@ def describe_alerts(
     def divide(part: float, total: float) -> float | None:
         return float(part / total) if total else None
 
-    alert_count = sum(int(np.count_nonzero(part >= threshold)) for (part,) in iterate_chunks(scores))
+    alert_count = _count_alerts(scores, threshold)
     is_caught = select_rows(scores, labels) >= threshold
     caught_count, alert_rate = int(is_caught.sum()), alert_count / len(scores)
     weights = None if fraud_amounts is None else np.abs(np.nan_to_num(fraud_amounts, posinf=0, neginf=0))
@@ -113,7 +114,8 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
     """Return the threshold at which `alert_rate` of the bank's rows are alerts of its own `model`.
 
     The rows are those of the test table, on which nothing is fitted. If it is too small, they are a sample of
-    the training table. Each is scored as a new row, without its own label in the entity statistics.
+    the training table, unless their threshold gives even that test table too few alerts. Each is scored as a
+    new row, without its own label in the entity statistics.
     """
     scorer = prepare_scorer(model.restore_architecture(), model.parameters)
 
@@ -125,12 +127,14 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
         train = bank.open_data(model).train
         records = train.cache.read_records(MAX_THRESHOLD_ROW_COUNT)
         if len(records) > len(scores):
-            if ENTITY_BINS in model.parameters and not model.header.schema.time:
-                _logger.warning(_BURST_WARNING)
             parts = np.array_split(records, math.ceil(len(records) / SCORING_ROW_COUNT))
-            scores = np.concatenate(
+            train_scores = np.concatenate(
                 [score_rows(train.transform_records(part)) for part in parts], dtype=np.float32
             )
+            if not _has_too_few_alerts(scores, find_threshold(train_scores, alert_rate), alert_rate):
+                scores = train_scores
+                if ENTITY_BINS in model.parameters and not model.header.schema.time:
+                    _logger.warning(_BURST_WARNING)
     if not len(scores):
         raise InputError(f"alert_rate needs rows, but {bank.data_directory} has no test or training rows")
     if alert_rate * len(scores) < MIN_ALERT_COUNT:
@@ -140,6 +144,21 @@ def fit_threshold(model: SharedModel, bank: LocalBank, alert_rate: float) -> flo
             *(alert_rate, alert_rate * len(scores), len(scores), math.ceil(MIN_ALERT_COUNT / alert_rate)),
         )
     return find_threshold(scores, alert_rate)
+
+
+def _has_too_few_alerts(scores: StoredVector, threshold: float, alert_rate: float) -> bool:
+    """Return whether significantly under `alert_rate` of `scores` reach `threshold`.
+
+    Too many alerts are no evidence, because a small test table may be enriched with frauds.
+    """
+    alert_count = _count_alerts(scores, threshold)
+    # The transform of Anscombe (1948) gives a Poisson count a standard deviation of 1.
+    expected, actual = (2 * math.sqrt(count + 3 / 8) for count in (alert_rate * len(scores), alert_count))
+    return expected - actual > _MAX_DEVIATION_COUNT
+
+
+def _count_alerts(scores: StoredVector, threshold: float) -> int:
+    return sum(int(np.count_nonzero(part >= threshold)) for (part,) in iterate_chunks(scores))
 
 
 def _score_test_table(

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fallowmere.bilevel.problem import HISTORY_BINS
 from fallowmere.data.files.layout import VALIDATION, require_table
 from fallowmere.data.files.output_paths import check_outside_tables
 from fallowmere.data.files.snapshot import TableSnapshot, take_snapshot
@@ -60,7 +61,8 @@ class EvaluationRows:
     def compute_scores(self, model: SharedModel) -> StoredVector:
         """Return the scores that `fallowmere predict` gives to new rows with the features of these."""
         schema = model.header.schema
-        batches = self.read_batches(schema.feature_columns, schema=schema, is_scoring=True)
+        id_names = [schema.id] if schema.id and HISTORY_BINS in model.parameters else []
+        batches = self.read_batches(schema.feature_columns, id_names, schema, is_scoring=True)
         return store_parts(Scorer(model, omits_own_labels=True).score_batches(batches), np.float32)
 
     def write_rows(self, output_path: Path) -> int:

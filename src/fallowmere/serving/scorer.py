@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.problem import HISTORY_BINS, Arrays, Vector
 from fallowmere.data.formats.columns import encode_categories
 from fallowmere.data.formats.tables import Batch
-from fallowmere.data.reader import encode_batch, split_records
+from fallowmere.data.reader import add_id_hashes, encode_batch, split_records
 from fallowmere.data.rows import Records, Rows, Spelling
 from fallowmere.models.fraud import FraudModel
 from fallowmere.models.model import Model
@@ -66,6 +66,8 @@ class Scorer:
     def encode_batch(self, batch: Batch) -> Records:
         """Return the records of the nonempty `batch`, in the spelling of the model."""
         records = encode_batch(batch, self._schema, self._scaling.has_version_one_spellings)
+        if self._omits_own_labels:
+            add_id_hashes(records, batch, self._schema)
         with self._report_lock:
             for name in sorted(self._unreported_names):
                 self._report_changed_spelling(batch, name)

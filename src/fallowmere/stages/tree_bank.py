@@ -1,7 +1,7 @@
 """A bank's side of the shared boosted trees; see `stages.trees`."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -123,9 +123,10 @@ class TreeBank:
             model = decrypt_model(read_delivered_model(task.arrays | network), scaling, bank.category_key)[0]
             problem = self.model.create_problem(bank.open_data(scaling))
             point, context = self.algorithm.create_fit_inputs(model)
+            median = get_scalar(task.arrays, "median_disagreement")
+            context = replace(context, median_disagreement=median)
             bank_count = self.stage.gain_test.bank_count if self.stage.gain_test else 1
             self.cache.inputs = create_tree_inputs(problem, point, context, bank_count, task.rng)
-            median = get_scalar(task.arrays, "median_disagreement")
             self.cache.weight = report_disagreement(self.cache.inputs.labelled.disagreement, median)[1]
         return self.cache.inputs
 

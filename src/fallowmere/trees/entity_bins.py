@@ -50,15 +50,22 @@ def unpack_entity_bins(packed: NDArray[Any] | None, entity: int, column_count: i
 
 
 def pack_history_bins(statistics: EntityStatistics, history: History) -> NDArray[Any]:
-    """Return the keys and the bins of the rows of `history` whose bins change without their burst."""
+    """Return the keys and the bins of the rows of `history` whose bins change without their burst.
+
+    A row with an id also has the key of that, which finds a copy whose features differ.
+    """
     keys, indices, copy_sums = history.copies
     bursts = [history.sum_bursts(pairs)[indices] for pairs in create_pairs(history.hashes, statistics.entity)]
     new_bins, bins = (
         bin_numbers(statistics.compute_history_columns(indices, copies))
         for copies in (None, np.maximum(bursts, copy_sums))
     )
-    is_changed = (bins != new_bins).any(axis=1)
-    packed = keys[is_changed].astype("<u8").tobytes(), bins[is_changed].tobytes()
+    id_keys, id_rows = history.list_id_keys(statistics.entity)
+    positions = np.append(np.arange(len(keys)), np.searchsorted(keys, history.keys[id_rows]))
+    is_changed = (bins != new_bins).any(axis=1)[positions]
+    keys, positions = np.append(keys, id_keys)[is_changed], positions[is_changed]
+    order = np.argsort(keys, kind="stable")
+    packed = keys[order].astype("<u8").tobytes(), bins[positions[order]].tobytes()
     return np.frombuffer(msgspec.msgpack.encode(packed), np.uint8)
 
 

@@ -37,6 +37,7 @@ class History:
         frauds: The number of frauds that each row stands for, out of `weights` rows.
         keys: Hashes of the rows' features. A copy of a row in any table has the same key.
         ages: See `StratifiedRows.get_age_days`.
+        id_hashes: See `Rows.id_hashes`.
     """
 
     hashes: Words
@@ -44,6 +45,7 @@ class History:
     weights: Floats
     keys: Keys
     ages: Floats
+    id_hashes: Words | None = None
 
     @cached_property
     def folds(self) -> Integers:
@@ -59,6 +61,23 @@ class History:
         first_rows = np.full(len(distinct), len(indices))
         np.minimum.at(first_rows, indices, np.arange(len(indices)))
         return Copies(distinct, first_rows, sums.astype(np.float32))
+
+    def list_id_keys(self, entity: int) -> tuple[Keys, NDArray[np.intp]]:
+        """Return the ascending `create_id_keys` that only one row has, and the index of each one's row."""
+        if self.id_hashes is None:
+            return np.zeros(0, np.uint64), np.zeros(0, np.intp)
+        keys, rows, _, counts = np.unique_all(create_id_keys(self.id_hashes, self.hashes, entity))
+        is_unique = (counts == 1) & (self.id_hashes[rows] != 0)
+        return keys[is_unique], rows[is_unique]
+
+    def resolve_keys(self, keys: Keys, id_hashes: Words | None, hashes: Words, entity: int) -> Keys:
+        """Return `keys`, in which a row with the id and the entity of one of the history has that one's."""
+        if id_hashes is None:
+            return keys
+        (id_keys, rows), keys = self.list_id_keys(entity), keys.copy()
+        positions, is_found = find_keys(id_keys, create_id_keys(id_hashes, hashes, entity))
+        keys[is_found] = self.keys[rows[positions]]
+        return keys
 
     def sum_copies(self, keys: Keys) -> Floats:
         """Return [row, 2]: the frauds and the weights that copies of the rows `keys` add to the sums."""
@@ -231,6 +250,12 @@ def create_pairs(hashes: Words, entity: int) -> Keys:
     """Return [column, row]: the key of each value's pair with that of the column `entity`."""
     columns = hashes.T.astype(np.uint64)
     keys: Keys = columns[entity] << np.uint64(32) | columns
+    return keys
+
+
+def create_id_keys(id_hashes: Words, hashes: Words, entity: int) -> Keys:
+    """Return the key of each row's id and entity. Two tables may number different rows alike."""
+    keys: Keys = id_hashes.astype(np.uint64) << np.uint64(32) | hashes[:, entity]
     return keys
 
 

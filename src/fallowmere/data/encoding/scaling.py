@@ -23,6 +23,7 @@ from fallowmere.data.encoding.histograms import (
 from fallowmere.data.encoding.vocabulary import ALIASES, Vocabulary
 from fallowmere.data.rows import (
     HASH_BUCKET_COUNT,
+    ID_FIELD,
     SOURCE_HASH_SEED,
     Records,
     Rows,
@@ -175,6 +176,7 @@ class Scaling:
             source=self.rank_sources(get_hashes(records, "source", self.spelling)),
             label=records["label"].copy(),
             hashes=hashes,
+            id_hashes=records[ID_FIELD].copy() if ID_FIELD in (records.dtype.names or ()) else None,
         )
 
     def rank_segments(self, hashes: NDArray[np.uint32]) -> NDArray[np.int64]:

@@ -21,7 +21,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from fallowmere.data.files.snapshot import FileSizes
-from fallowmere.data.row_keys import decode_stopping_flags
+from fallowmere.data.row_keys import EXCLUDED_BIT, decode_stopping_flags
 from fallowmere.data.rows import Records, create_record_dtype, view_words
 from fallowmere.data.schema import Schema
 from fallowmere.errors import FallowmereError
@@ -111,6 +111,7 @@ class TableCache:
         dtype: That of the records that are returned.
         stored_dtype: The same without masks.
         is_split_by_identity: See `select_split`. With None, `is_stopping_row` has the flags of both splits.
+        excluded_indices: The ascending indices of the records whose `is_stopping_row` gets EXCLUDED_BIT.
     """
 
     path: Path
@@ -125,6 +126,7 @@ class TableCache:
     sections: Sections
     thinned_labels: tuple[int, ...]
     is_split_by_identity: bool | None = None
+    excluded_indices: NDArray[np.intp] | None = field(default=None, compare=False)
 
     @property
     def is_complete(self) -> bool:
@@ -159,6 +161,9 @@ class TableCache:
             records["is_stopping_row"] = decode_stopping_flags(
                 records["is_stopping_row"], self.is_split_by_identity
             )
+        if self.excluded_indices is not None and len(self.excluded_indices) and len(records):
+            indices = np.concatenate([np.arange(first, first + count) for first, count in windows])
+            records["is_stopping_row"][np.isin(indices, self.excluded_indices)] |= EXCLUDED_BIT
         if self.dtype == self.stored_dtype:
             return records
         result, width = np.zeros(len(records), self.dtype), records.itemsize // 4

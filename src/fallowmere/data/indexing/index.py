@@ -195,7 +195,8 @@ def _compute_schema_key(schema: Schema) -> str:
 def _list_schema_keys(schema: Schema) -> dict[str, Callable[[Path], Footer | None]]:
     """Return the key of `schema` in each format, the newest first, with the reader of its footer."""
     description = migration.describe_earlier_record(schema)
-    return {_compute_schema_key(schema): read_footer} | {
+    key_without_id = _hash_schema(CACHE_FORMAT_VERSION, schema, migration.describe_record_without_id(schema))
+    return {_compute_schema_key(schema): read_footer, key_without_id: read_footer} | {
         _hash_schema(version, schema, description): reader
         for version, reader in migration.FOOTER_READERS.items()
     }

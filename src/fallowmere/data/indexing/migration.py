@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from fallowmere.data.indexing.cache import Footer, read_footer
-from fallowmere.data.rows import create_record_dtype
+from fallowmere.data.rows import ID_FIELD, create_record_dtype
 from fallowmere.data.schema import Schema
 
 _FOOTER_SIZE = struct.Struct("<Q")
@@ -25,9 +25,14 @@ def read_unchecked_footer(path: Path) -> Footer | None:
         return None
 
 
+def describe_record_without_id(schema: Schema) -> list[object]:
+    """Return the `descr` of a record of version 6 as 16a64fb stored it, which is part of its file names."""
+    return [field for field in create_record_dtype(schema).descr if field[0] != ID_FIELD]
+
+
 def describe_earlier_record(schema: Schema) -> list[object]:
-    """Return the `descr` of a record of versions 4 and 5, which is part of their file names."""
-    fields = create_record_dtype(schema).descr
+    """Return the `descr` of a record of versions 4 and 5."""
+    fields = describe_record_without_id(schema)
     return [*fields[:4], *fields[-2:], *fields[4:-2]]
 
 

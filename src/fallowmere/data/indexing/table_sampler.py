@@ -1,7 +1,6 @@
 """Counts and samples the rows of a table's chunks."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -9,14 +8,15 @@ from numpy.typing import NDArray
 
 from fallowmere.data.files.snapshot import TableSnapshot
 from fallowmere.data.formats.ages import TimeSummary, convert_times, merge_summaries, summarize_times
-from fallowmere.data.formats.columns import ColumnError, convert_numbers, hash_spellings
+from fallowmere.data.formats.columns import convert_numbers, hash_spellings
 from fallowmere.data.formats.tables import Batch
 from fallowmere.data.indexing.catalog import ChunkEntry
 from fallowmere.data.indexing.chunks import Chunk, ChunkedTable, select_chunks
 from fallowmere.data.indexing.record_buffer import STOPPING_ID, TRAINING_ID, RecordBuffer, create_origin_dtype
 from fallowmere.data.indexing.strata import STRATUM_COUNT, Vector, combine_strata, find_negative_rows
-from fallowmere.data.reader import encode_batch
+from fallowmere.data.reader import add_id_hashes, encode_batch
 from fallowmere.data.row_keys import find_stopping_ids
+from fallowmere.data.rows import ID_FIELD
 from fallowmere.data.schema import Schema
 
 MIN_CHUNK_COUNT = 50
@@ -60,7 +60,6 @@ class TableSampler:
 
     def __init__(self, snapshot: TableSnapshot, schema: Schema, with_source: bool) -> None:
         self.snapshot, self.schema, self._is_trusted = snapshot, schema, not with_source
-        self._id_name = schema.id if schema.split_columns.has_id else None
         self.time_name = schema.time if with_source else None
         self._strata_names = [schema.label, *([schema.source] if with_source else [])]
         time_names = [self.time_name] if self.time_name else []
@@ -142,7 +141,7 @@ class TableSampler:
         for item in chunks:
             starts, widths = np.mod(item.entry.positions, 1), np.minimum(item.chunk.weight * rates, 1)
             rng = np.random.default_rng(int(item.entry.key, 16))
-            for batch in self.table.read_chunk(item.chunk, [*self.names, *filter(None, [self._id_name])]):
+            for batch in self.table.read_chunk(item.chunk, [*self.names, *filter(None, [self.schema.id])]):
                 is_negative = find_negative_rows(batch, self.schema)
                 strata = combine_strata(is_negative, assign_groups(batch))
                 positions = rng.random(len(is_negative))
@@ -154,18 +153,11 @@ class TableSampler:
                     if self.schema.time:
                         origins["time"] = convert_times(batch, self.time_name) if self.time_name else np.nan
                     records = encode_batch(batch, self.schema)
-                    records["is_stopping_row"] = self._find_id_sides(batch)
+                    if add_id_hashes(records, batch, self.schema) and self.schema.split_columns.has_id:
+                        is_stopping_id = find_stopping_ids(records[ID_FIELD], self._is_trusted)
+                        records["is_stopping_row"] = np.where(is_stopping_id, STOPPING_ID, TRAINING_ID)
                     buffer.add_records(records, strata[kept], origins)
             item.entry.positions = tuple((item.entry.positions + widths).tolist())
-
-    def _find_id_sides(self, batch: Batch) -> NDArray[np.integer] | int:
-        """Return TRAINING_ID or STOPPING_ID for each row, or 0 if `batch` has no valid id column."""
-        if (name := self._id_name) and name in batch.columns.column_names:
-            with suppress(ColumnError):
-                hashes, indices = hash_spellings(batch, name, 0)
-                is_stopping_id = find_stopping_ids(hashes[-1], self._is_trusted)
-                return np.where(is_stopping_id.take(indices), STOPPING_ID, TRAINING_ID)
-        return 0
 
 
 def _find_rows(

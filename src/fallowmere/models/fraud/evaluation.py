@@ -14,6 +14,7 @@ from fallowmere.bilevel.default.evaluation import (
     compute_tempered_losses,
 )
 from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.outliers import measure_disagreement
 from fallowmere.bilevel.default.stopping import VALIDATION_SHARE
 from fallowmere.bilevel.problem import CORRECTION, HEAD, TREE_WEIGHT, Arrays, Vector
 from fallowmere.data.rows import Rows
@@ -31,6 +32,7 @@ from fallowmere.models.fraud.sampling import (
     compute_source_rates,
     draw_noisy_rows,
 )
+from fallowmere.models.fraud.trusted import TrustedSample
 from fallowmere.models.logistic import apply_sigmoid, fit_shift
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 
@@ -155,6 +157,19 @@ def compute_correction_terms(
     inputs = inputs - (inputs @ curvatures / (curvatures.sum() + np.float32(1e-9)))[:, None]
     gradient = inputs @ (probabilities - rows.label)
     return CorrectionTerms(gradient, (inputs * curvatures) @ inputs.T, fraud_count, fit.disagreement)
+
+
+def measure_trusted_disagreement(
+    problem: FraudProblem, point: Arrays, context: RoundContext, fit: PrivateFit
+) -> float | None:
+    """Return `measure_disagreement` of the trusted rows under the bank's head and the correction."""
+    rows = TrustedSample(problem.bank.trusted, np.random.default_rng(0)).rows
+    if not len(rows):
+        return None
+    outputs = _run_forward(problem, rows, point, context, fit)
+    logits = fit.compute_fraud_logits(outputs, fit.own.parameters)
+    logits += point[CORRECTION] @ outputs.get_correction_inputs(0)
+    return measure_disagreement(outputs.features[:-1], logits, rows.label)
 
 
 def get_head_coefficients(network: Network, model: Arrays) -> Vector:

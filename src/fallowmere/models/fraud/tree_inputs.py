@@ -5,9 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from fallowmere.bilevel.default.objective import RoundContext
+from fallowmere.bilevel.default.outliers import report_disagreement
 from fallowmere.bilevel.problem import Arrays
 from fallowmere.data.rows import Rows
-from fallowmere.models.fraud.evaluation import HeldOutNoisyRows
+from fallowmere.models.fraud.evaluation import HeldOutNoisyRows, measure_trusted_disagreement
 from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.fraud.tree_member import restore_nulls
 from fallowmere.models.fraud.tree_rows import LabelledRows, label_fitted_rows
@@ -43,11 +44,18 @@ class BinnedInputs:
 def create_tree_inputs(
     problem: FraudProblem, point: Arrays, context: RoundContext, bank_count: int, rng: np.random.Generator
 ) -> TreeInputs:
-    """Fit the bank's head to the network `point`, without the held-out rows, and label its rows."""
+    """Fit the bank's head to the network `point`, without the held-out rows, and label its rows.
+
+    As in training, its trusted rows are omitted if they contradict the network far more than is typical.
+    """
     rows = HeldOutNoisyRows(problem, context, rng)
     fit, held_out = problem.fit_sample(rows.sample, point, context)[1], rows.held_out
     row_count = max(_CONSORTIUM_ROW_COUNT // max(bank_count, 1), _MIN_ROW_COUNT)
-    labelled = label_fitted_rows(problem.network, problem.bank, point, context, rows.sample, fit, row_count)
+    disagreement = measure_trusted_disagreement(problem, point, context, fit)
+    has_trusted_rows = report_disagreement(disagreement, context.median_disagreement)[1] > 0.5
+    labelled = label_fitted_rows(
+        problem.network, problem.bank, point, context, rows.sample, fit, row_count, has_trusted_rows
+    )
     if not held_out.example_count:
         empty = np.zeros(0, np.float32)
         return TreeInputs(labelled, held_out.rows[:0], NetworkResiduals(empty, empty, empty, 0))
@@ -67,7 +75,8 @@ def bin_tree_inputs(inputs: TreeInputs, category_ranks: Bins, entity: int | None
     numbers, held_out_numbers = labelled.numbers, restore_nulls(held_out)
     if entity is not None:
         statistics = EntityStatistics.from_history(history := labelled.create_history(), entity)
-        columns = statistics.compute_columns(labelled.hashes, assign_folds(labelled.keys))
+        keys = history.resolve_keys(labelled.keys, labelled.id_hashes, labelled.hashes, entity)
+        columns = statistics.compute_columns(labelled.hashes, assign_folds(keys))
         copies = history.sum_copies(compute_row_keys(held_out))
         held_out_columns = statistics.compute_columns(get_hashes(held_out), copies=copies)
         numbers, held_out_numbers = (

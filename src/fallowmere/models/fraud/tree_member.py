@@ -22,7 +22,15 @@ from fallowmere.trees.entity_bins import (
 )
 from fallowmere.trees.forest import Forest, unpack_forest
 from fallowmere.trees.kernels import Bins
-from fallowmere.trees.statistics import EntityStatistics, History, Keys, assign_folds, create_pairs, find_keys
+from fallowmere.trees.statistics import (
+    EntityStatistics,
+    History,
+    Keys,
+    assign_folds,
+    create_id_keys,
+    create_pairs,
+    find_keys,
+)
 
 
 def restore_nulls(rows: Rows) -> Matrix:
@@ -74,9 +82,12 @@ class TreeMember:
         if self._lookup and forest.entity is not None:
             entity_bins = self._lookup.find_bins(create_pairs(get_hashes(rows), forest.entity))
             if rows.keys is not None:
-                keys, history_bins = self._history_bins
-                positions, is_found = find_keys(keys, rows.keys)
-                entity_bins[is_found] = history_bins[positions]
+                (keys, history_bins), lookups = self._history_bins, [rows.keys]
+                if rows.id_hashes is not None:
+                    lookups.append(create_id_keys(rows.id_hashes, get_hashes(rows), forest.entity))
+                for row_keys in lookups:
+                    positions, is_found = find_keys(keys, row_keys)
+                    entity_bins[is_found] = history_bins[positions]
             bins = np.concatenate([bins[:, :numeric_count], entity_bins, bins[:, numeric_count:]], axis=1)
         return self._flat_forest.compute_logits(bins)
 
@@ -113,7 +124,8 @@ class BankTrees:
     def _score_rows(self, rows: Rows, is_training: bool) -> Vector:
         numbers = restore_nulls(rows)
         if self.statistics is not None and self.history is not None:
-            keys = compute_row_keys(rows)
+            entity = self.statistics.entity
+            keys = self.history.resolve_keys(compute_row_keys(rows), rows.id_hashes, get_hashes(rows), entity)
             omitted = (assign_folds(keys), None) if is_training else (None, self.history.sum_copies(keys))
             numbers = np.hstack([numbers, self.statistics.compute_columns(get_hashes(rows), *omitted)])
         bins = bin_rows(numbers, rows.categorical, self.forest.category_ranks)

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.default.objective import RoundContext
 from fallowmere.bilevel.problem import Arrays, Matrix, Vector
 from fallowmere.data.bank import BankData, StratifiedRows
+from fallowmere.data.row_keys import EXCLUDED_BIT
 from fallowmere.data.rows import Records, Rows
 from fallowmere.models.fraud.encoded_rows import EncodedRows, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, create_unlabelled_problem
@@ -21,7 +22,7 @@ from fallowmere.models.fraud.tree_member import restore_nulls
 from fallowmere.models.row_identity import compute_row_keys, get_hashes
 from fallowmere.models.stratified import MAX_CALIBRATION_ROWS
 from fallowmere.trees.binning import Words
-from fallowmere.trees.statistics import MAX_COPY_COUNT, History, Keys
+from fallowmere.trees.statistics import History, Keys
 
 MAX_CELL_COUNT = 12_000_000  # Rows times columns. A table of up to 21 columns gives its whole cache.
 MAX_FRAUD_SHARE = 0.2  # Of those rows.
@@ -37,7 +38,7 @@ class LabelledRows:
     Attributes:
         numbers: The scaled values, with NaN for null.
         ids, hashes: The vocabulary ids of the categories, and their hashes.
-        keys: See `History`.
+        keys, id_hashes: See `History`.
         create_history: Returns the noisy rows, or more of them. The trusted rows calibrate the scores, so no
             statistic has their labels.
         disagreement: See `fallowmere.bilevel.default.outliers`.
@@ -50,6 +51,7 @@ class LabelledRows:
     miss_rates: Vector
     weights: Vector
     keys: Keys
+    id_hashes: Words | None
     create_history: Callable[[], History]
     disagreement: float | None
 
@@ -62,21 +64,14 @@ def label_fitted_rows(
     sample: NoisyRows,
     fit: PrivateFit,
     max_row_count: int = MAX_CELL_COUNT,
+    has_trusted_rows: bool = True,
 ) -> LabelledRows:
     """Label a fixed choice of up to `max_row_count` noisy rows under `fit`, which was fitted to `sample`."""
     noisy, noisy_weights = _draw_records(bank.train, max_row_count, MAX_FRAUD_SHARE)
-    trusted = bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS)
+    trusted = bank.trusted.cache.read_records(MAX_CALIBRATION_ROWS if has_trusted_rows else 0)
+    trusted = trusted[trusted["is_stopping_row"] & EXCLUDED_BIT == 0]
     weights = np.pad(noisy_weights, (0, len(trusted)), constant_values=1)
     rows = bank.train.transform_records(np.concatenate([noisy, trusted]))
-    keys, is_stopping = compute_row_keys(rows), np.pad(noisy["is_stopping_row"] > 0, (0, len(trusted)))
-    # Trees memorize rows, so they must not read a held-out row of one table through its copy in the other.
-    is_kept = ~is_stopping
-    is_kept[: len(noisy)] &= ~_find_copies(
-        keys[: len(noisy)], compute_row_keys(bank.held_out.read(MAX_CALIBRATION_ROWS))
-    )
-    is_kept[len(noisy) :] = ~_find_copies(keys[len(noisy) :], keys[is_stopping])
-    noisy, noisy_weights = noisy[is_kept[: len(noisy)]], noisy_weights[is_kept[: len(noisy)]]
-    rows, keys, weights = rows[is_kept], keys[is_kept], weights[is_kept]
     fraud_count = int(noisy["label"].sum())
     scored = rows[: min(fraud_count + MISS_RATE_ROW_COUNT, len(noisy))]
     posteriors = _compute_posteriors(network, point, context, sample, fit, scored)
@@ -87,6 +82,7 @@ def label_fitted_rows(
         miss_rate = missed_count / (missed_count + weights[:fraud_count] @ targets[:fraud_count] + 1)
         miss_rates[fraud_count : len(noisy)] = _add_delays(bank.train, noisy[fraud_count:], miss_rate)
     hashes, is_noisy = get_hashes(rows), slice(len(noisy))
+    keys = compute_row_keys(rows)
     create_history: Callable[[], History] = partial(
         History,
         hashes[is_noisy],
@@ -94,6 +90,7 @@ def label_fitted_rows(
         noisy_weights,
         keys[is_noisy],
         bank.train.get_age_days(noisy),
+        rows[is_noisy].id_hashes,
     )
     if max_row_count < _MAX_HISTORY_ROW_COUNT and noisy_weights.max(initial=0) > 1:
         create_history = partial(_draw_history, bank.train, rows.source[:fraud_count], targets[:fraud_count])
@@ -107,28 +104,21 @@ def label_fitted_rows(
         miss_rates,
         weights,
         keys,
+        rows.id_hashes,
         cache(create_history),
         fit.disagreement,
     )
 
 
-def _find_copies(keys: Keys, originals: Keys) -> NDArray[np.bool_]:
-    """Return which of `keys` are in `originals`, except for frequent combinations of the features."""
-    is_copy = np.isin(keys, originals)
-    for part in (keys[is_copy], originals):
-        distinct, counts = np.unique(part, return_counts=True)
-        is_copy[is_copy] = ~np.isin(keys[is_copy], distinct[counts > MAX_COPY_COUNT])
-    return is_copy
-
-
 def _draw_records(
     table: StratifiedRows, max_row_count: int, max_fraud_share: float
 ) -> tuple[Records, Vector]:
-    """Return fixed records, frauds first, and the table's rows that each stands for."""
+    """Return fixed records that are not held out, frauds first, and the rows that each stands for."""
     max_count = min(MAX_CELL_COUNT // len(table.schema.feature_columns), max_row_count)
     fraud_count = min(int(table.cache.count_records(1).sum()), int(max_fraud_share * max_count))
     legitimate_count = min(int(table.cache.count_records(0).sum()), max_count - fraud_count)
     records = table.cache.sample_classes(np.random.default_rng(0), fraud_count, legitimate_count)
+    records = records[records["is_stopping_row"] == 0]
     weights = np.divide(
         [table.negative_count, table.positive_count], np.maximum([legitimate_count, fraud_count], 1)
     )
@@ -138,13 +128,12 @@ def _draw_records(
 def _draw_history(table: StratifiedRows, sources: NDArray[np.int64], posteriors: Vector) -> History:
     """Return a history in which a fraud label counts as the mean of the `posteriors` of its source."""
     records, weights = _draw_records(table, _MAX_HISTORY_ROW_COUNT, _MAX_HISTORY_FRAUD_SHARE)
-    is_kept = records["is_stopping_row"] == 0
-    records, weights = records[is_kept], weights[is_kept]
     rows, indices = table.transform_records(records), sources % MAX_SOURCE_COUNT
     sums, counts = (np.bincount(indices, values, MAX_SOURCE_COUNT) for values in (posteriors, None))
     means = ((sums + 0.5) / (counts + 1)).astype(np.float32)
     frauds = rows.label * weights * means[rows.source % MAX_SOURCE_COUNT]
-    return History(get_hashes(rows), frauds, weights, compute_row_keys(rows), table.get_age_days(records))
+    ages = table.get_age_days(records)
+    return History(get_hashes(rows), frauds, weights, compute_row_keys(rows), ages, rows.id_hashes)
 
 
 def _compute_posteriors(

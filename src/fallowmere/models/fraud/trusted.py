@@ -4,6 +4,7 @@ import numpy as np
 
 from fallowmere.bilevel.problem import Matrix, Vector
 from fallowmere.data.bank import StratifiedRows
+from fallowmere.data.row_keys import EXCLUDED_BIT
 from fallowmere.data.rows import Rows
 from fallowmere.models.fraud.sampling import LEGITIMATE_MASS
 from fallowmere.models.logistic import apply_sigmoid, find_root
@@ -16,13 +17,19 @@ MIN_SIGNAL_COUNT = 5  # With at most this many frauds, the variance is so uncert
 class TrustedSample:
     """Distinct trusted rows, frauds first. There are none if a class is missing.
 
+    They omit the copies of the training table's held-out rows.
+
     Attributes:
         weight: The factor on `compute_gradient`. It is about 0 if the table contradicts the other banks'.
     """
 
     def __init__(self, table: StratifiedRows, rng: np.random.Generator) -> None:
         counts = [min(count, MAX_CLASS_ROW_COUNT) for count in (table.positive_count, table.negative_count)]
-        self.rows: Rows = table.sample(rng, *(counts if all(counts) else (0, 0)))
+        records = table.sample_class_records(rng, *(counts if all(counts) else (0, 0)))
+        if (is_excluded := records["is_stopping_row"] & EXCLUDED_BIT > 0).any():
+            counts = [int(np.sum(records["label"][~is_excluded] == label)) for label in (1, 0)]
+            records = records[~is_excluded & all(counts)]
+        self.rows: Rows = table.transform_records(records)
         self.fraud_count, self.weight = float(self.rows.label.sum()), 1.0
         self._drawn_share = self.fraud_count / table.positive_count if self.fraud_count else 1
         # The number of the table's rows for which each row stands.

@@ -1,7 +1,8 @@
-"""Expected failures of the entity statistics, at banks whose stolen cards have one burst of frauds each."""
+"""The entity statistics and the threshold, at banks whose stolen cards have one burst of frauds each."""
 
 import dataclasses
 import itertools
+import shutil
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +12,7 @@ import pytest
 from fallowmere.api import load_scorer
 from fallowmere.data.files.snapshot import take_snapshot
 from fallowmere.models.logistic import apply_sigmoid
+from fallowmere.serving.alerts import fit_threshold
 from fallowmere.serving.evaluate import EvaluationRows
 from fallowmere.serving.export import export_model, load_export, read_export
 from tests.stages.test_mixture import run_with_trees
@@ -18,11 +20,6 @@ from tests.support.frame_banks import write_banks
 from tests.support.synthetic_banks import open_local_bank
 
 CARD_COUNT, BURST_SIZE, ALERT_RATE = 4000, 4, 0.01
-
-# Not strict, because the tests train a model.
-pytestmark = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/entity-statistics-contain-own-label.md"
-)
 
 
 @pytest.fixture(scope="module")
@@ -71,10 +68,28 @@ def export_directory(directory):
     return directory.parent / "export"
 
 
-def test_later_rows_get_the_requested_alerts_without_a_declared_time(directory, export_directory):
+def measure_alert_ratio(directory, export_directory, threshold):
     scores = load_scorer(export_directory).score_rows(pq.read_table(directory.parent / "later.parquet"))[0]
-    alert_ratio = np.mean(scores >= read_export(export_directory).threshold) / ALERT_RATE
-    assert 0.7 < alert_ratio < 1.3
+    return np.mean(scores >= threshold) / ALERT_RATE
+
+
+# Not strict, because the test trains a model.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+def test_later_rows_get_the_requested_alerts_without_a_declared_time(directory, export_directory):
+    assert (
+        0.7 < measure_alert_ratio(directory, export_directory, read_export(export_directory).threshold) < 1.3
+    )
+
+
+def test_small_test_table_refutes_the_threshold_of_the_training_table(directory, export_directory, tmp_path):
+    shutil.copytree(directory / "bank-0", tmp_path / "bank-0")
+    later_rows = pq.read_table(directory.parent / "later.parquet")
+    pq.write_table(later_rows.slice(0, 4500), tmp_path / "bank-0/test.parquet")
+    bank = dataclasses.replace(
+        open_local_bank(directory), data_directory=tmp_path / "bank-0", state_directory=tmp_path / "state"
+    )
+    threshold = fit_threshold(load_export(export_directory), bank, ALERT_RATE)
+    assert 0.6 < measure_alert_ratio(directory, export_directory, threshold) < 1.5
 
 
 def test_evaluation_omits_the_label_of_a_training_row_whose_amount_was_rounded(directory, export_directory):
