@@ -113,10 +113,27 @@ def test_bank_that_waits_for_its_turn_is_not_absent(bank_count, cohort_size):
         assert History(names).count_absent_banks(cohorts) is None, round_count
 
 
-@pytest.mark.parametrize(("bank_count", "cohort_size", "round_count"), [(6, 4, 40), (14, 4, 100)])
+@pytest.mark.parametrize(
+    ("bank_count", "cohort_size", "round_count"),
+    [(6, 4, 40), (14, 4, 100), (14, 4, 24), (60, 12, 35), (4, 4, 6)],
+)
 def test_absent_bank_is_found_among_rotating_ones(bank_count, cohort_size, round_count):
     names = [f"bank-{index}" for index in range(bank_count)]
     cohorts = select_cohorts([*names, "new"], cohort_size, round_count, 0, absent_name=names[0])
+    assert History(names).count_absent_banks(cohorts) == AbsentBanks(1, 0)
+
+
+def test_new_banks_do_not_hide_a_quarter_of_a_large_consortium():
+    names = [f"bank-{index}" for index in range(750)]
+    cohorts = select_cohorts(names[150:], 60, 80, seed=0)
+    assert History(names[:600]).count_absent_banks(cohorts) == AbsentBanks(150, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_bank_that_stops_after_its_first_tenure_is_found_in_a_small_cohort():
+    names = [f"bank-{index}" for index in range(14)]
+    first = select_cohorts(names, 4, 5, seed=0)
+    cohorts = first + select_cohorts(names, 4, 35, seed=1, absent_name=first[0][0])
     assert History(names).count_absent_banks(cohorts) == AbsentBanks(1, 0)
 
 

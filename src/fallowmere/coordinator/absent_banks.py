@@ -8,7 +8,7 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import islice
 from typing import NamedTuple
@@ -35,6 +35,7 @@ _MAX_DEVIATION_COUNT = 3  # It may also miss this many standard deviations of ra
 # Or this many turns, from a cohort of all banks to one of few. Each pass of a rotation has a new order, so a
 # bank can be a tenure behind at both ends of the counted rounds.
 _MAX_MISSED_COUNTS = (3, 2.5 * TENURE_ROUND_COUNT)
+_MIN_REGULAR_SHARE = 0.5  # A bank with a lower share of the usual turns may miss a whole pass.
 
 _RunHead = tuple[str, int]  # A run's stream and last round.
 
@@ -48,10 +49,11 @@ class _Activity(NamedTuple):
 
 @dataclass(frozen=True)
 class _Participation:
-    """The number of each bank's contributions to `round_count` rounds."""
+    """The number of each bank's contributions to `round_count` rounds, and to the ignored ones before."""
 
     counts: Counter[str]
     round_count: int
+    ignored_counts: Counter[str] = field(default_factory=Counter)
 
     @cached_property
     def usual_count(self) -> int:
@@ -59,7 +61,7 @@ class _Participation:
         return statistics.median_high(self.counts.values() or [0])
 
     def list_missing_banks(self, shares: Mapping[str, float]) -> list[str]:
-        """Return the banks that have contributed far less than their `shares` of `usual_count`."""
+        """Return the banks that have contributed far less than their `shares` of `usual_count`, or never."""
         bank_count = len(shares.keys() | self.counts.keys())
         idle_share = 1 - self.counts.total() / max(self.round_count * bank_count, 1)
         missed_count = float(np.interp(idle_share, (0, 0.5), _MAX_MISSED_COUNTS))
@@ -70,8 +72,14 @@ class _Participation:
             margin = max(missed_share * expected_count, missed_count, _MAX_DEVIATION_COUNT * deviation)
             return count < expected_count - margin
 
+        totals = self.counts + self.ignored_counts
+        # A rotation gives no bank a second tenure before all that are available have had their first.
+        is_pass_complete = totals.total() >= (TENURE_ROUND_COUNT + 1) * max(len(totals), 1)
         return [
-            name for name, share in shares.items() if is_missing(self.counts[name], share * self.usual_count)
+            name
+            for name, share in shares.items()
+            if is_missing(self.counts[name], share * self.usual_count)
+            or (is_pass_complete and name not in totals and share > _MIN_REGULAR_SHARE)
         ]
 
 
@@ -132,11 +140,13 @@ class AbsenceCheck:
         """Return the contributions to this run's training."""
         counts, round_count = Counter(entry.bank for entry in contributions), 1
         first_counted_round = first_round + int(_IGNORED_SHARE * (head.round + 1 - first_round))
-        for round_number in range(first_counted_round, head.round + 1):
+        ignored_counts: Counter[str] = Counter()
+        for round_number in range(first_round, head.round + 1):
             if (record := await self._find_record(head.run_id, round_number)) and record.contributions:
-                counts.update(entry.bank for entry in record.contributions)
-                round_count += 1
-        return _Participation(counts, round_count)
+                is_counted = round_number >= first_counted_round
+                (counts if is_counted else ignored_counts).update(item.bank for item in record.contributions)
+                round_count += is_counted
+        return _Participation(counts, round_count, ignored_counts)
 
 
 def _list_parent_runs(state: ServiceState, entry: RunEntry) -> list[_RunHead]:
