@@ -55,7 +55,15 @@ stays for five rounds and can then wait almost two passes. The allowance now gro
 
 A revoked bank is not expected by name. The counts still protect it for seven runs, because a coordinator cannot see that `rekey` has readmitted it.
 
-**Open.** With a cohort of under half of the banks, a run of ordinary length cannot tell an absent bank from a waiting one, so only the counts protect it. A `warm_start` file names no run, so only the counts protect it. The audit repeats the merge with the stored number, and does not count the names again.
+**Small cohorts and short runs.** With that allowance, a bank that was down for a whole run passed for a waiting one, and a new bank hid it from the counts. But the rotation gives nobody a second tenure before all have had a first.
+Once the banks that took part have six contributions on average, one with none is therefore absent. That takes 6 rounds if all are in the cohort, and 60 with a cohort of a tenth.
+
+**A bank with wrong labels was forgotten too.** It uploads zeros, so a restart lacks it although it is in every record. Two of the six [worse promotions](../retraining-property.md) had that cause. In one, with a global head, that bank
+lost a third of its AP and the others 3%. The weighting round of up to 50 banks now counts such banks, and the model stores their number. More of them than the parent had count as absent, again for at most seven runs.
+Without the stored number, a bank that is always unlike the others would block seven of eight retrainings. The cost is that the other banks' new rows wait meanwhile: they had gained 6% on average from tables that grew by a quarter.
+A cold start is still promoted, since it has no parent to keep.
+
+**Open.** With a cohort of under half of the banks, a run of ordinary length cannot tell a bank that stops midway from a waiting one. A `warm_start` file names no run, so only the counts protect its banks: a list of names in the file would reach every bank. The audit repeats the merge with the stored number, and does not count the names again.
 
 **Cost.** The network does not improve while a bank is down. A model cannot tell an absent bank from one that has left, so its count of banks falls by a tenth of the absent
 ones in each run. One bank is given up after seven runs.

@@ -3,10 +3,12 @@
 from unittest import mock
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.bilevel.default import restart
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER
+from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, OUTLIER_COUNT
 from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.stages import paired_losses
 from fallowmere.stages.baseline import MISSING_BANK_METRIC
@@ -123,6 +125,27 @@ def test_restart_on_too_few_frauds_replaces_no_parent_that_had_enough(parent, tm
     assert restart.is_restarted(simulator.state.get_arrays())
     metrics = simulator.result.metrics
     assert (metrics["evaluation_has_few_frauds"], metrics["evaluation_share"]) == (1, 0)
+
+
+def test_bank_whose_labels_have_become_wrong_counts_as_absent(parent, tmp_path):
+    def train_model(name, seed, parent):
+        simulator = create_simulator(tmp_path / name, seed, parent=parent, is_masked=True)
+        table = pq.read_table(path := tmp_path / name / "bank-0/train.parquet")
+        labels = pa.array(table["amount"].to_numpy() < -1.5)
+        pq.write_table(table.drop_columns("label").append_column("label", labels), path)
+        finish_run(simulator)
+        assert simulator.result.metrics["evaluation_outlier_count"] == 1
+        return simulator
+
+    simulator = train_model("changed", 1, parent)
+    parameters = simulator.get_model().parameters
+    np.testing.assert_array_equal(parameters[ENCODER], read_model_blob(parent).parameters[ENCODER])
+    assert parameters[OUTLIER_COUNT] == pytest.approx(0.1)
+    # A parent that has not learned from that bank either is replaced as usual.
+    cold = train_model("cold", 1, None)
+    assert (
+        LACKS_BANKS_METRIC not in train_model("next", 2, cold.server.export_model(cold.state)).result.metrics
+    )
 
 
 def test_absence_by_name_keeps_the_network_also_in_a_replay(parent, tmp_path, monkeypatch):

@@ -38,6 +38,7 @@ OFFSET_MEANS = "offset_means"  # The consortium's mean of the banks' private int
 HEAD_PRECISION = "head_precision"  # The prior precision of a private head's difference from the shared one.
 BANK_COUNT = "bank_count"  # In an evaluated model: the number of banks whose data it has learned.
 HELD_OUT_FRAUD_COUNT = "held_out_fraud_count"  # In a compared model: a lower bound on those of its run.
+OUTLIER_COUNT = "outlier_count"  # In a compared model: the banks among BANK_COUNT whose labels were omitted.
 ROW_SKETCH = "row_sketch"  # In an evaluated model: which rows it has learned (`bilevel.default.row_sketch`).
 # In a mixture: the bytes of `trees.forest`, and their share of the logit.
 FOREST, TREE_WEIGHT = "forest", "tree_weight"
@@ -73,7 +74,7 @@ EXPORTED_BLOCKS = (
     *(*SCORED_BLOCKS, EFFECTS, FLOOR_LOGIT, RANGE_LIMITS, RANGE_GAPS, CATEGORY_SUBSTITUTES, *MEMBER_BLOCKS),
     *(ENTITY_BINS, HISTORY_BINS),
     *(WEIGHTING, NOISE, CORRECTION, SOURCE_WEIGHTS, OFFSET_MEANS, HEAD_PRECISION, BANK_COUNT, ROW_SKETCH),
-    HELD_OUT_FRAUD_COUNT,
+    *(HELD_OUT_FRAUD_COUNT, OUTLIER_COUNT),
 )
 
 

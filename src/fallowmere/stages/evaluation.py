@@ -37,6 +37,7 @@ from fallowmere.bilevel.problem import (
     CORRECTION,
     EFFECTS,
     HELD_OUT_FRAUD_COUNT,
+    OUTLIER_COUNT,
     ROW_SKETCH,
     Arrays,
     BilevelProblem,
@@ -58,7 +59,7 @@ from fallowmere.models.fraud.evaluation import (
 from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
-from fallowmere.stages import mixture, paired_losses, presence, trusted_correction
+from fallowmere.stages import mixture, outlier_banks, paired_losses, presence, trusted_correction
 from fallowmere.stages.baseline import (
     BASELINE,
     MISSING_BANK_METRIC,
@@ -128,7 +129,12 @@ class EvaluationServer:
         if self.stage.steps[0] == "correction":
             size, weighs_banks = self.model.block_sizes[CORRECTION], not is_first_revision(state.arrays)
             return trusted_correction.create_correction_segments(size, weighs_banks)
-        return paired_losses.create_loss_segments(self.stage.model_count - 1)
+        segments = paired_losses.create_loss_segments(self.stage.model_count - 1)
+        if self.stage.steps[0] == "weighting":
+            segments += outlier_banks.create_segments(
+                state.arrays, _count_banks(self.algorithm, state.arrays)
+            )
+        return segments
 
     def create_view(self, state: RunState) -> StageView:
         """Return the step's candidates. The algorithm's view stays, unchanged, for exports and extensions."""
@@ -156,7 +162,15 @@ class EvaluationServer:
             "mixture": self._weigh_members,
             "baseline": self._compare_baseline,
         }[self.stage.steps[0]]
-        return complete_step(self.stage, state, *merge_step(state, total.decode()))
+        stage, (changes, figures) = self.stage, merge_step(state, total.decode())
+        if stage.has_parent and (count := figures.get(outlier_banks.OUTLIER_METRIC)):
+            parent, bank_count = (
+                unpack_candidate(state.arrays[DELIVERED]),
+                _count_banks(self.algorithm, state.arrays),
+            )
+            if outlier_banks.has_new_outliers(count, parent, bank_count):
+                stage = replace(stage, lacks_banks=True)
+        return complete_step(stage, state, changes, figures)
 
     def _list_candidates(self, state: RunState) -> list[Vector]:
         """Return the checkpoints and the last model; or the reference and the proposal; or the choice."""
@@ -212,7 +226,7 @@ class EvaluationServer:
         if ROW_SKETCH in model:
             model |= self.algorithm.describe_training(state.arrays)
         average = self._pack_model(state, model)
-        figures = {"evaluation_mean_round": float(np.dot(weights, rounds))}
+        figures = {"evaluation_mean_round": float(np.dot(weights, rounds))} | outlier_banks.read_figures(sums)
         return {PROPOSAL if self.stage.has_parent else DELIVERED: average}, figures
 
     def _compare_proposal(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
@@ -232,7 +246,7 @@ class EvaluationServer:
             model[BANK_COUNT] = parent_count * (1 - BANK_COUNT_DECAY * (1 - self.stage.bank_ratio))
         if not is_first_revision(state.arrays) and (share == 1 or not self.stage.has_parent):
             model[HELD_OUT_FRAUD_COUNT] = create_scalar(losses.fraud_count)
-        chosen = self._pack_model(state, model)
+        chosen = self._pack_model(state, model | self._describe_outliers(model, share))
         figures = {
             "evaluation_has_parent": float(self.stage.has_parent),
             "evaluation_share": share,
@@ -244,6 +258,15 @@ class EvaluationServer:
             figures[mixture.LACKS_BANKS_METRIC] = 1.0
         figures |= self._describe_gain(state, losses, losses.get_difference(index), "evaluation_gain")
         return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
+
+    def _describe_outliers(self, model: Arrays, share: float) -> Arrays:
+        """Return the OUTLIER_COUNT of `model`. A kept parent adds BANK_COUNT_DECAY of new ones."""
+        if (count := self.stage.figures.get(outlier_banks.OUTLIER_METRIC)) is None:
+            return {}
+        if self.stage.has_parent and (self.stage.lacks_banks or share < 1):
+            earlier_count = get_scalar(model, OUTLIER_COUNT, count)
+            count = earlier_count + BANK_COUNT_DECAY * max(count - earlier_count, 0)
+        return {OUTLIER_COUNT: create_scalar(count)}
 
     def _choose_challenger(self, arrays: Arrays, losses: paired_losses.PairedLosses) -> tuple[int, bool]:
         """Return the index of the best of `shares`, and whether that model replaces the parent."""
@@ -419,7 +442,8 @@ class EvaluationBank:
                 item._replace(losses=factor**2 * item.losses) for item in (reference, *others)
             )
         reference, *others = paired_losses.scale_to_largest_gain(reference, others)
-        return paired_losses.report_losses(reference, others, weight), task.private
+        upload = paired_losses.report_losses(reference, others, weight)
+        return upload | outlier_banks.report_outlier(task.layout, weight), task.private
 
     def _score_baseline(self, bank: Bank, task: BankTask, seed: int) -> _VersionScores:
         """Score the rows of `seed`, unless the baseline has fitted them or the bank lacks its key."""

@@ -4,8 +4,8 @@ from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.problem import Arrays
 
 _REVISION = "stages/revision"
-_FIRST_REVISION, _CURRENT_REVISION = 1, 3
-_THIRD_REVISION = 3
+_FIRST_REVISION, _CURRENT_REVISION = 1, 4
+_THIRD_REVISION, _FOURTH_REVISION = 3, 4
 
 
 def create_revision_arrays() -> Arrays:
@@ -21,3 +21,8 @@ def is_first_revision(arrays: Arrays) -> bool:
 def is_before_third_revision(arrays: Arrays) -> bool:
     """Return whether the state `arrays` belongs to a run that began with 915eace or earlier."""
     return get_scalar(arrays, _REVISION, _FIRST_REVISION) < _THIRD_REVISION
+
+
+def is_before_fourth_revision(arrays: Arrays) -> bool:
+    """Return whether the state `arrays` belongs to a run that began with 16a64fb or earlier."""
+    return get_scalar(arrays, _REVISION, _FIRST_REVISION) < _FOURTH_REVISION

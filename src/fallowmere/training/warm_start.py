@@ -23,6 +23,7 @@ from fallowmere.bilevel.problem import (
     HELD_OUT_FRAUD_COUNT,
     INITIAL_ENCODER,
     NEWTON_HEAD,
+    OUTLIER_COUNT,
     ROW_SKETCH,
     SCORED_BLOCKS,
     TREE_WEIGHT,
@@ -186,7 +187,8 @@ def create_parent_arrays(parent: Parent, algorithm: Fallowmere, state: Arrays) -
         return {}
     model = algorithm.get_model(state)
     del model[HEAD_PRECISION]
-    for name in (BANK_COUNT, HEAD_PRECISION, HELD_OUT_FRAUD_COUNT):  # Exports up to bf1bf5d have none.
+    # Exports up to bf1bf5d have none of these.
+    for name in (BANK_COUNT, HEAD_PRECISION, HELD_OUT_FRAUD_COUNT, OUTLIER_COUNT):
         if (value := export.tensors.get(PARAMETERS_PREFIX + name)) is not None:
             if value.size != 1 or not 0 <= value.item() < math.inf:
                 raise InputError(f"{parent.name} has no valid scalar {PARAMETERS_PREFIX}{name}")
