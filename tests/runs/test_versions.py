@@ -100,6 +100,16 @@ def test_extended_run_gives_another_version():
     assert service.get_current_number() == 2
 
 
+@pytest.mark.parametrize(("network_gain", "version_gain", "expected_number"), [(2, -2, 1), (-2, 0, 2)])
+def test_only_the_complete_versions_decide_on_an_extension(network_gain, version_gain, expected_number):
+    service = create_service_with_version()
+    service.apply_change(control_run, PROVISIONED_RUN, RunEvent.EXTEND, 9, service.now)
+    service.start_runs()
+    metrics = describe_gain("evaluation_gain", network_gain) | describe_gain("extension_gain", version_gain)
+    service.finish_run(PROVISIONED_RUN, metrics | {"evaluation_has_parent": 1.0})
+    assert service.get_current_number() == expected_number
+
+
 def test_rollback_skips_a_rejected_version_and_a_retry_undoes_nothing_more():
     service = create_service_with_version()
     for gain in (2, -2, 2):

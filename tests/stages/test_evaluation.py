@@ -9,6 +9,7 @@ from fallowmere.codec.integer_sum import IntegerSum
 from fallowmere.generator import GeneratorSettings, generate_data
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.serving.export import export_model
+from fallowmere.stages import trusted_correction
 from fallowmere.stages.candidates import pack_candidate, unpack_candidate
 from fallowmere.stages.schedule import CHECKPOINT_PROGRESS
 from fallowmere.stages.states import EvaluationState, TrainingState
@@ -187,9 +188,32 @@ def test_extended_run_compares_its_result_with_the_model_that_it_had_delivered(d
     assert finish_run(simulator, bank_ids) == ["training"]
     assert_equal_models(simulator.get_model(), delivered)
     simulator.server.round_count = 24
-    assert finish_run(simulator, bank_ids)[:4] == ["training", "training", "weighting", "comparison"]
+    assert finish_run(simulator, bank_ids) == [
+        "training",
+        "weighting",
+        "comparison",
+        *["correction"] * 2,
+        "extension",
+    ]
     assert simulator.result.metrics["evaluation_has_parent"] == 1
     assert isinstance(simulator.state.stage, TrainingState)
+
+
+def test_extension_that_damages_the_correction_is_found_worse_than_the_earlier_version(
+    directory, monkeypatch
+):
+    simulator = create_simulator(directory, 17)
+    finish_run(simulator)
+    monkeypatch.setattr(
+        trusted_correction,
+        "fit_change",
+        lambda sums, change, coefficients, share: np.pad(
+            -2 * coefficients, (0, len(change) - len(coefficients))
+        ),
+    )
+    simulator.server.round_count = 23
+    assert finish_run(simulator)[-1] == "extension"
+    assert simulator.result.metrics["extension_gain_high"] < 0
 
 
 def test_custom_model_is_evaluated_on_its_reserved_trusted_rows(directory):

@@ -7,7 +7,7 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.versions import Comparison, ModelSeries, ModelVersion
-from fallowmere.stages.baseline import MISSING_BANK_METRIC
+from fallowmere.stages.baseline import EXTENSION_GAIN_METRIC, MISSING_BANK_METRIC
 
 # In nats for each fraud label. Two encodings of one model differ by less, but sometimes significantly.
 NEGLIGIBLE_LOSS = 0.001
@@ -24,9 +24,10 @@ def add_version(
     assert record.model is not None
     series = state.models.get(entry.name) or ModelSeries(name=entry.name)
     parent, current, metrics = entry.version or entry.parent_version, series.current_number, record.metrics
-    # A run that continues its own version has that as the parent of its evaluation.
     gain_names = {entry.baseline_version: _BASELINE_GAIN_METRIC}
-    if metrics.get(_HAS_PARENT_METRIC) == 1:
+    if EXTENSION_GAIN_METRIC in metrics:
+        gain_names[entry.version] = EXTENSION_GAIN_METRIC
+    elif metrics.get(_HAS_PARENT_METRIC) == 1:  # An extension of an earlier revision compares only networks.
         gain_names[entry.version] = _PARENT_GAIN_METRIC
     comparisons = {
         number: comparison

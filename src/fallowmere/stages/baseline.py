@@ -21,6 +21,8 @@ from fallowmere.models.model import Model
 from fallowmere.stages.candidates import pack_candidate, unpack_candidate
 
 BASELINE = "evaluation/baseline"  # An array of a state, and of the view of the step that reads it.
+# The same form of the version that an extended run had delivered, until the step `extension` has scored it.
+EXTENDED_VERSION, EXTENSION_GAIN_METRIC = "evaluation/extended_version", "extension_gain"
 # Only if the delivered model has learned from clearly fewer banks than the baseline: the difference.
 MISSING_BANK_METRIC = "baseline_missing_bank_count"
 

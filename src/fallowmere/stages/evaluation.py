@@ -5,6 +5,7 @@
     correction   Two Newton steps refit the trusted correction of the chosen model.
     mixture      Only after shared trees: the banks score their mixtures with the chosen network.
     baseline     Only in a run with a baseline: the banks score the delivered model against it.
+    extension    Only in an extended run: the same, against the complete version that the run had delivered.
 
 Each step is one sum, in which a bank occurs at most once. A step whose round is skipped is repeated.
 """
@@ -62,8 +63,11 @@ from fallowmere.privacy.base_tables import decrypt_model
 from fallowmere.stages import mixture, outlier_banks, paired_losses, presence, trusted_correction
 from fallowmere.stages.baseline import (
     BASELINE,
+    EXTENDED_VERSION,
+    EXTENSION_GAIN_METRIC,
     MISSING_BANK_METRIC,
     has_stopping_rows_by_identity,
+    pack_baseline,
     read_bank_count,
     unpack_baseline,
 )
@@ -99,6 +103,8 @@ MAX_AVERAGING_LOSS = 2.0
 # Each run takes this share of its absent banks off the parent's BANK_COUNT. One bank that is absent from
 # seven runs in a row therefore counts as having left, and no longer prevents a restart.
 BANK_COUNT_DECAY = 0.1
+# The steps that compare complete versions, each with the array of the state that has the earlier one.
+_VERSION_STEPS = {"baseline": BASELINE, "extension": EXTENDED_VERSION}
 _FULL_WEIGHT_COUNT = "full_weight_count"
 _MEDIAN_DISAGREEMENT = "median_disagreement"
 
@@ -143,8 +149,8 @@ class EvaluationServer:
             arrays[CHANGE] = state.arrays[CHANGE]
         if self.stage.steps[0] == "mixture" and has_array(state.arrays, NEW_FOREST):
             arrays[NEW_FOREST] = state.arrays[NEW_FOREST]
-        if self.stage.steps[0] == "baseline":
-            arrays[BASELINE] = state.arrays[BASELINE]
+        if name := _VERSION_STEPS.get(self.stage.steps[0]):
+            arrays[BASELINE] = state.arrays[name]
         declarations = {name: Dense(array.size, UNCOMPRESSED_BITS) for name, array in arrays.items()}
         return StageView(
             self.algorithm.get_view(state.arrays) | arrays,
@@ -161,6 +167,7 @@ class EvaluationServer:
             "correction": self._fit_correction,
             "mixture": self._weigh_members,
             "baseline": self._compare_baseline,
+            "extension": self._compare_extended_version,
         }[self.stage.steps[0]]
         stage, (changes, figures) = self.stage, merge_step(state, total.decode())
         if stage.has_parent and (count := figures.get(outlier_banks.OUTLIER_METRIC)):
@@ -183,10 +190,10 @@ class EvaluationServer:
             ]
         if step == "mixture":
             return [self._pack_model(state, read_delivered_model(arrays))]
-        if step == "baseline":
+        if step in _VERSION_STEPS:
             if not has_array(arrays, DELIVERED):
                 return [pack_current_model(self.algorithm, arrays)]
-            return [self._pack_model(state, read_delivered_model(arrays) | select_members(arrays))]
+            return [self._pack_version(state)]
         if step == "weighting":
             checkpoints = [
                 arrays[get_checkpoint_name(item)] for item in self.stage.training.checkpoint_rounds
@@ -215,6 +222,9 @@ class EvaluationServer:
 
     def _pack_model(self, state: RunState, model: Arrays) -> Vector:
         return pack_candidate(model, list_table_widths(self.algorithm, state.arrays))
+
+    def _pack_version(self, state: RunState) -> Vector:
+        return self._pack_model(state, read_delivered_model(state.arrays) | select_members(state.arrays))
 
     def _average_checkpoints(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
         rounds = [*self.stage.training.checkpoint_rounds, self.stage.last_round]
@@ -257,7 +267,16 @@ class EvaluationServer:
         if self.stage.lacks_banks:
             figures[mixture.LACKS_BANKS_METRIC] = 1.0
         figures |= self._describe_gain(state, losses, losses.get_difference(index), "evaluation_gain")
-        return {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}, figures
+        changes = {DELIVERED: chosen, PROPOSAL: EMPTY, CHANGE: EMPTY}
+        if "extension" in self.stage.steps:
+            dimensions = self.model.network.dimensions if isinstance(self.model, FraudModel) else None
+            changes[EXTENDED_VERSION] = pack_baseline(
+                dimensions,
+                self.algorithm.head_mode,
+                self._pack_version(state),
+                Scaling.from_arrays(state.scaling),
+            )
+        return changes, figures
 
     def _describe_outliers(self, model: Arrays, share: float) -> Arrays:
         """Return the OUTLIER_COUNT of `model`. A kept parent adds BANK_COUNT_DECAY of new ones."""
@@ -313,6 +332,11 @@ class EvaluationServer:
         if self.stage.absent_banks and self.stage.absent_banks.baseline_count:
             figures[MISSING_BANK_METRIC] = float(self.stage.absent_banks.baseline_count)
         return {}, figures | self._describe_gain(state, losses, losses.get_difference(0), "baseline_gain")
+
+    def _compare_extended_version(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
+        losses = paired_losses.summarize_losses(sums, 1)
+        figures = self._describe_gain(state, losses, losses.get_difference(0), EXTENSION_GAIN_METRIC)
+        return {EXTENDED_VERSION: EMPTY}, figures
 
     def _describe_gain(
         self, state: RunState, losses: paired_losses.PairedLosses, difference: tuple[float, float], name: str
@@ -425,7 +449,7 @@ class EvaluationBank:
             weight = report_disagreement(terms.disagreement, median)[1]
             return trusted_correction.report_terms(terms, weight, task.layout), task.private
         seed = int(task.rng.integers(2**63))
-        if self.stage.steps[0] == "baseline":
+        if self.stage.steps[0] in _VERSION_STEPS:
             delivered = _score_version(problem, point, context, seed)
             baseline = self._score_baseline(bank, task, seed)
             return _compare_versions(baseline, delivered, median), task.private
@@ -476,7 +500,7 @@ class EvaluationBank:
                 yield from mixture.iterate_mixtures(
                     unpack_candidate(first), arrays, self.stage.get_tree_weights()
                 )
-            case "correction" | "baseline":
+            case "correction" | "baseline" | "extension":
                 yield read_delivered_model(arrays | {DELIVERED: first})
 
 

@@ -26,7 +26,7 @@ from fallowmere.stages.candidates import (
 )
 from fallowmere.stages.evaluation import keeps_checkpoints, list_steps, start_evaluation
 from fallowmere.stages.interface import RunState, StageResult, StageView
-from fallowmere.stages.revision import is_first_revision
+from fallowmere.stages.revision import is_before_fourth_revision, is_first_revision
 from fallowmere.stages.states import EvaluationState, EvaluationStep, StageState, TrainingState
 
 # The shares of the algorithm's horizon at which a model is kept. Their number bounds the evaluation's cost.
@@ -97,6 +97,11 @@ class EvaluatedTrainingServer:
             state.arrays, result.changes, step_count, is_first_revision=is_first_revision(state.arrays)
         )
 
+    def _is_extended(self, state: RunState) -> bool:
+        """Return whether the run had finished, and is of a revision that compares its two versions."""
+        has_finished = self.stage.evaluated_round is not None and not self.stage.is_further_cycle
+        return has_finished and not is_before_fourth_revision(state.arrays)
+
     def _plan_steps(
         self, state: RunState, result: StageResult, step_count: int
     ) -> tuple[EvaluationStep, ...]:
@@ -105,6 +110,10 @@ class EvaluatedTrainingServer:
         steps = list_steps(self.model, has_parent)
         last_steps: tuple[EvaluationStep, ...] = ("baseline",) if BASELINE in state.arrays else ()
         remaining_count = (self.round_count or MAX_AUTOMATIC_ROUND_COUNT) - state.round - 1 - len(last_steps)
+        if has_parent and self._is_extended(state) and remaining_count > 0:
+            if remaining_count == 1:  # The network must not change without a comparison of the versions.
+                return ()
+            last_steps, remaining_count = (*last_steps, "extension"), remaining_count - 1
         has_converged = result.metrics.get(CONVERGED, state.arrays[CONVERGED][0])
         if self.round_count is None and has_converged and not self.stage.has_evaluated_convergence:
             return *steps, *last_steps

@@ -69,7 +69,9 @@ class TrainingState(msgspec.Struct, frozen=True, tag="training", omit_defaults=T
 
 # The shares of a new forest in the logit that an evaluation compares, and those of the first revision.
 TREE_WEIGHTS, FIRST_TREE_WEIGHTS = (0.15, 0.3, 0.55, 0.85), (0.15, 0.3, 0.5, 0.75)
-EvaluationStep: TypeAlias = Literal["weighting", "comparison", "correction", "mixture", "baseline"]
+EvaluationStep: TypeAlias = Literal[
+    "weighting", "comparison", "correction", "mixture", "baseline", "extension"
+]
 
 
 class AbsentBanks(msgspec.Struct, frozen=True):
@@ -125,6 +127,7 @@ class EvaluationState(msgspec.Struct, frozen=True, tag="evaluation"):
             "correction": 0,
             "mixture": len(self.get_tree_weights()),
             "baseline": 1,
+            "extension": 1,
         }
         return 1 + other_counts[self.steps[0]]
 
