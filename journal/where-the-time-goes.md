@@ -258,3 +258,8 @@ The start and the exports take 22 s on saturated cores.
 
 **What went wrong.** Three errors in my scripts wasted about 35 of the 192 core-hours: two ended the servers at once, and one packed the old code. A first run of the new code was spoiled by uneven launches and an early kill of the leader.
 I had planned on rounds of 0.75 s. The kernels' gain was a sixth, not the half that I had hoped for.
+
+## The sixth question for separate machines
+
+The fixes since 16a64fb changed the server's step, the private heads, the elections and the durable writes of a round. Is the main job still useful within 120 s? Does a real power loss of all servers at peak lose a round?
+Do four runs at once still waste uploads, and how long does a lost aggregator stop 5,000 banks? One machine holds neither the tables nor the links, and cannot drop unsynced writes of separate disks. The reference network answers all four.
