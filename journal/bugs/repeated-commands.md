@@ -26,12 +26,19 @@ survived a submission for its model. Both are now forgotten.
 **From another copy of the bundle.** The file did not help there, or in a read-only bundle: the rollback went back two versions. A refused `model promote 9` also
 deleted it, and a stored promotion could move the banks back from a version that a schedule had made current since. The leader now stores a promotion or rollback
 that named no version (`ModelSeries.unconfirmed_change`), and the command confirms the answer in a second request. A command that fails has sent no confirmation, so
-its repeat finds the change and does nothing. If only the confirmation is lost, the next equal command does nothing either, and prints the current version. The cost is one more write.
+its repeat finds the change and does nothing. The cost is one more write.
+
+**A new command was swallowed** (found by an independent tester, a model). If only the confirmation was lost, the next rollback changed nothing and exited with 0. The bundle now stores a
+confirmation that it could not deliver, and sends it before its next change. A `model promote` after a scheduled run had added a version also counted as the repeat. The two readings
+differ there and nothing tells them apart, so it is refused until the version is named.
+
+**`run submit` from another copy** made a second run. A submission is now confirmed in the same way, for one more write. Two operators may submit the same file at once, so the second waits 10 s for the
+first's confirmation before it takes that run for its own. I rejected failing a command whose confirmation gets no answer: if the confirmation had arrived, the repeat would be a second change.
 
 **Rejected.** Request ids that the leader remembers: a repeated `pause` would then return without pausing a run that was resumed in between.
 
-**Limits.** A `run submit`, or a `run cancel` without an id, from another copy of the bundle is a new command. If a scheduled run adds a version that does not become current
-between an unanswered `model promote` and the next, nothing can tell a repeat from a new command: the requests are equal. It counts as a repeat, which installs no unexamined model, and the command names the newer version.
+**Limits.** A `run cancel` without an id from another copy of the bundle is a new command. After a lost confirmation, another copy cannot know whether the first command got its answer: the leader
+has the same state in both cases. Its equal command counts as the repeat, and both commands say so on stderr.
 
 **Tests.** `tests/control/test_retries.py`, `test_run_replaces_no_version_that_the_operator_has_made_current_since_it_began`, and two in
 `tests/coordinator/test_run_service.py`.

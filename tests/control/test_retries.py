@@ -10,6 +10,7 @@ from aiohttp import web
 
 from fallowmere.cluster.addresses import PortReservations
 from fallowmere.config import CoordinatorConfig
+from fallowmere.control import service as service_module
 from fallowmere.control.service import NoLeaderError, Service
 from fallowmere.control.submission_ids import RETRY_WINDOW_SECONDS, reserve_run_id
 from fallowmere.errors import InputError
@@ -21,6 +22,7 @@ from fallowmere.runs.model_changes import change_model
 from fallowmere.runs.requests import (
     OPERATOR_PATH,
     ConfirmModelChange,
+    ConfirmSubmission,
     ControlRun,
     ListRuns,
     PromoteVersion,
@@ -30,7 +32,7 @@ from fallowmere.runs.requests import (
 )
 from fallowmere.runs.state import ServiceState
 from fallowmere.runs.status import RunEvent
-from fallowmere.runs.submissions import submit_run
+from fallowmere.runs.submissions import set_unconfirmed_digest, submit_run
 from fallowmere.transport.server import serve
 from tests.runs.states import create_service_with_version
 from tests.support.bundles import HOST, create_run, get_member_credentials
@@ -43,11 +45,14 @@ class ScriptedCoordinator:
         self.directory, self.run_ids, self.refusal = directory, [], None
 
     async def handle_request(self, request):
-        spec = msgspec.json.decode(await request.read(), type=SubmitRun).spec
-        self.run_ids.append(spec.id)
+        decoded = msgspec.json.decode(await request.read(), type=SubmitRun | ConfirmSubmission)
+        if isinstance(decoded, ConfirmSubmission):
+            return web.Response(body=msgspec.json.encode(ServiceStatus()))
+        self.run_ids.append((spec := decoded.spec).id)
         if self.refusal:
             raise self.refusal
         entry = RunEntry(id=spec.id, name=spec.name, sequence=1, spec_digest="0" * 64, submit_time=0.0)
+        entry = msgspec.structs.replace(entry, unconfirmed_digest=decoded.command_digest)
         return web.Response(body=msgspec.json.encode(ServiceStatus(runs=(entry,))))
 
     async def submit_run(self, timeout_seconds=60.0, **options):
@@ -86,13 +91,18 @@ class LossyService(Service):
         provision(create_run(), directory)
         super().__init__(directory)
         self.stored, self._has_lost_answer = create_service_with_version(), False
+        self.loses_confirmations = False
 
     def add_version(self):
         self.stored.finish_run(self.stored.submit_run())
 
     def _send_request(self, request, timeout_seconds=None):
         stored = self.stored
+        if self.loses_confirmations and isinstance(request, ConfirmModelChange | ConfirmSubmission):
+            raise NoLeaderError
         match request:
+            case ConfirmSubmission():
+                stored.apply_change(set_unconfirmed_digest, request.id, None)
             case PromoteVersion() | RollBackVersion() | ConfirmModelChange():
                 stored.apply_change(change_model, request, stored.now)
             case SubmitRun():
@@ -103,7 +113,9 @@ class LossyService(Service):
             self._has_lost_answer = True
             raise NoLeaderError
         return ServiceStatus(
-            runs=tuple(stored.state.runs.values()), models=tuple(stored.state.models.values())
+            runs=tuple(stored.state.runs.values()),
+            schedules=tuple(stored.state.schedules.values()),
+            models=tuple(stored.state.models.values()),
         )
 
 
@@ -131,12 +143,71 @@ def lose_rollback_answer(directory):
     return service
 
 
-def test_rollback_that_is_repeated_from_a_copy_of_the_bundle_goes_back_one_version(tmp_path):
-    service = lose_rollback_answer(tmp_path / "original")
-    shutil.rmtree(load_operator(tmp_path / "original").state_directory, ignore_errors=True)
-    other_service = Service(shutil.copytree(tmp_path / "original", tmp_path / "copy"))
+def copy_service(service, directory):
+    """Return a service with the leader of `service`, and a copy of `directory / "original"` without state."""
+    shutil.copytree(directory / "original", directory / "copy")
+    shutil.rmtree(load_operator(directory / "copy").state_directory, ignore_errors=True)
+    other_service = Service(directory / "copy")
     other_service._send_request = service._send_request
+    return other_service
+
+
+def test_rollback_that_is_repeated_from_a_copy_of_the_bundle_goes_back_one_version(tmp_path, caplog):
+    other_service = copy_service(lose_rollback_answer(tmp_path / "original"), tmp_path)
     assert [other_service.roll_back_model().current_number for _ in range(2)] == [2, 1]
+    assert caplog.text.count("has changed nothing") == 1
+
+
+def test_rollback_after_a_lost_confirmation_is_no_repeat(tmp_path):
+    service = lose_rollback_answer(tmp_path)
+    service.loses_confirmations = True
+    assert service.roll_back_model().current_number == 2
+    with pytest.raises(NoLeaderError):
+        service.roll_back_model()
+    service.loses_confirmations = False
+    assert service.roll_back_model().current_number == 1
+
+
+def lose_submission_answer(directory, **options):
+    """Return a service whose submission of `directory / "next.toml"` has taken effect, and got no answer."""
+    service = LossyService(directory / "original")
+    (directory / "next.toml").write_text("")
+    with pytest.raises(NoLeaderError):
+        service.submit_run(directory / "next.toml", **options)
+    return service
+
+
+@pytest.mark.parametrize("every", [None, "1h"])
+def test_submission_that_is_repeated_from_a_copy_of_the_bundle_makes_one_run(
+    tmp_path, monkeypatch, caplog, every
+):
+    monkeypatch.setattr(service_module, "CONFIRMATION_TIMEOUT_SECONDS", 0.0)
+    service = lose_submission_answer(tmp_path, every=every)
+    run_count = len(service.stored.state.runs)
+    entry = copy_service(service, tmp_path).submit_run(tmp_path / "next.toml", every=every)
+    assert len(service.stored.state.runs) == run_count and "has added nothing" in caplog.text
+    assert service.submit_run(tmp_path / "next.toml", every=every).id != entry.id
+
+
+def test_equal_submission_waits_for_the_confirmation_of_a_concurrent_one(tmp_path, monkeypatch):
+    service = lose_submission_answer(tmp_path)
+    run = list(service.stored.state.runs)[-1]
+    monkeypatch.setattr(service_module.time, "sleep", lambda _: service._send_request(ConfirmSubmission(run)))
+    assert copy_service(service, tmp_path).submit_run(tmp_path / "next.toml").id != run
+
+
+def test_submission_after_a_lost_confirmation_is_no_repeat(tmp_path):
+    service = lose_submission_answer(tmp_path)
+    service.loses_confirmations = True
+    run = service.submit_run(tmp_path / "next.toml").id
+    service.loses_confirmations = False
+    assert service.submit_run(tmp_path / "next.toml").id != run
+
+
+def test_submission_after_a_pause_of_its_run_is_no_repeat(tmp_path):
+    service = lose_submission_answer(tmp_path)
+    run = copy_service(service, tmp_path).control_run("pause").id
+    assert service.submit_run(tmp_path / "next.toml").id != run
 
 
 def test_rollback_after_a_refused_promotion_is_still_a_repeat(tmp_path):
@@ -183,14 +254,18 @@ def test_repeated_promotion_keeps_the_version_that_a_run_has_made_current_since(
     assert service.promote_version().current_number == 3
 
 
-def test_repeated_promotion_ignores_a_later_version(tmp_path):
+def test_repeated_promotion_is_refused_once_a_run_has_added_a_version(tmp_path):
     service = LossyService(tmp_path)
     service.add_version()
     run = service.stored.submit_run()
     with pytest.raises(NoLeaderError):
         service.promote_version()
     service.stored.finish_run(run)
-    assert [service.promote_version().current_number for _ in range(2)] == [2, 3]
+    for _ in range(2):
+        with pytest.raises(InputError, match="version 3 has been added since"):
+            service.promote_version()
+    assert service.get_model().current_number == 2
+    assert service.promote_version(None, 3).current_number == 3
 
 
 def test_repeated_cancel_ignores_a_later_run(tmp_path):

@@ -44,14 +44,7 @@ def list_models(service: Service, name: str | None, version: int | None, as_json
 @_version_argument
 def promote_version(service: Service, name: str | None, version: int | None, as_json: bool) -> None:
     """Make VERSION, by default the latest, current at every bank, whatever its evaluation found."""
-    name, version = _split_arguments(service, name, version)
-    series = service.promote_version(name, version)
-    _echo_current_version(series, as_json)
-    if version is None and series.current_number != (latest_number := series.next_number - 1):
-        click.echo(
-            f"Version {latest_number} has arrived since the first attempt; name it to promote it.",
-            err=True,
-        )
+    _echo_current_version(service.promote_version(*_split_arguments(service, name, version)), as_json)
 
 
 @command.command("rollback")

@@ -1,6 +1,7 @@
 """What `fallowmere run` and `fallowmere model` do."""
 
 import asyncio
+import logging
 import os
 import time
 from collections.abc import Callable
@@ -16,12 +17,16 @@ from msgspec.structs import replace
 from fallowmere.config import NodeConfig
 from fallowmere.control.run_files import convert_period, load_submitted_spec
 from fallowmere.control.submission_ids import (
+    deliver_confirmations,
     discard_requests,
     discard_run_id,
+    list_reserved_run_ids,
     reserve_request,
     reserve_run_id,
+    store_confirmation,
 )
 from fallowmere.errors import FallowmereError, InputError
+from fallowmere.hashing import compute_digest
 from fallowmere.protocol.refusals import Reason, RefusalError
 from fallowmere.provisioning.provision import load_operator
 from fallowmere.runs import requests
@@ -41,6 +46,8 @@ POLL_INTERVAL_SECONDS = 0.5
 MAX_LISTED_IDS = 8
 
 _INPUT_REASONS = frozenset({Reason.MALFORMED, Reason.OVERSIZED, Reason.CONFLICT, Reason.NOT_FOUND})
+
+_logger = logging.getLogger("fallowmere")
 
 
 class NoLeaderError(FallowmereError):
@@ -85,10 +92,23 @@ class Service:
             parent_run=None if parent_run is None else self._resolve_id(parent_run),
         )
         content = msgspec.json.encode(request, order="deterministic")
-        discard_requests(self._operator.state_directory)
-        with reserve_run_id(self._operator.state_directory, content) as run_id:
-            status = self._send_request(replace(request, spec=replace(request.spec, id=run_id)))
-        return get_entry(status, run_id)
+        request = replace(request, command_digest=compute_digest(content))
+        directory = self._operator.state_directory
+        discard_requests(directory)
+        while True:
+            earlier_ids = list_reserved_run_ids(directory, content)
+            with reserve_run_id(directory, content) as run_id:
+                entry = self._send_submission(replace(request, spec=replace(request.spec, id=run_id)))
+            # Otherwise another copy of the bundle has completed the earlier command, so this one is new.
+            if entry.unconfirmed_digest or run_id not in earlier_ids:
+                break
+        if entry.id != run_id or run_id in earlier_ids:
+            _logger.warning(
+                "An equal submission, whose answer was not confirmed, has made %s. This command counts as "
+                "its repeat, and has added nothing.",
+                entry.id,
+            )
+        return self._confirm_submission(entry)
 
     def list_runs(self) -> ServiceStatus:
         """Return all runs, schedules and models."""
@@ -113,7 +133,8 @@ class Service:
         ) as request:
             assert isinstance(request, requests.ControlRun)
             discard_run_id(self._operator.state_directory, request.id)
-            return get_entry(self._send_request(request), request.id)
+            entry = get_entry(self._send_request(request), request.id)
+        return self._confirm_submission(entry)
 
     def wait_for_run(
         self, run_id: str, on_progress: Callable[[RunEntry, ServiceStatus], None] | None = None
@@ -153,7 +174,7 @@ class Service:
         """Make `version`, by default the latest, current at every bank, whatever its evaluation found."""
         series = self.get_model(name)
         number = series.next_number - 1 if version is None else convert_argument(version, int, "version")
-        return self._change_model(requests.PromoteVersion(series.name, number, version is None))
+        return self._change_model(series, requests.PromoteVersion(series.name, number, version is None))
 
     def roll_back_model(self, name: str | None = None, version: int | None = None) -> ModelSeries:
         """Return every bank to `version`, by default the one that was current before the current one."""
@@ -161,18 +182,61 @@ class Service:
         if (current_number := series.current_number) is None:
             raise InputError(f"model {series.name!r} has no current version")
         if version is None or series.promotions[-2:-1] == (version,):
-            return self._change_model(requests.RollBackVersion(series.name, current_number, version is None))
+            request = requests.RollBackVersion(series.name, current_number, version is None)
+            return self._change_model(series, request)
         return self.promote_version(series.name, version)
 
-    def _change_model(self, request: requests.PromoteVersion | requests.RollBackVersion) -> ModelSeries:
-        """Send `request`, and tell the leader that its answer has arrived."""
-        (series,) = self._send_request(request).models
-        if series.unconfirmed_change is not None:
-            # The change has taken effect. Without the confirmation, the next equal command only reports it.
-            with suppress(NoLeaderError):
-                confirmation = requests.ConfirmModelChange(series.name, series.unconfirmed_change)
-                self._send_request(confirmation, min(self._timeout_seconds, CONFIRMATION_TIMEOUT_SECONDS))
+    def _send_submission(self, request: requests.SubmitRun) -> RunEntry | ScheduleEntry:
+        """Return the entry of `request`, or that of an equal command which does not confirm it in time."""
+        deadlines: dict[str, float] = {}
+        while True:
+            status = self._send_change(request)
+            entries: list[RunEntry | ScheduleEntry] = [*status.schedules, *status.runs]
+            if any(entry.id == request.spec.id for entry in entries):
+                return get_entry(status, request.spec.id)
+            for entry in entries:
+                if entry.unconfirmed_digest == request.command_digest:
+                    # That command may be running at this moment, and this one is then no repeat.
+                    deadline = deadlines.setdefault(entry.id, time.monotonic() + CONFIRMATION_TIMEOUT_SECONDS)
+                    if time.monotonic() >= deadline:
+                        return entry
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _confirm_submission(self, entry: RunEntry | ScheduleEntry) -> RunEntry | ScheduleEntry:
+        if entry.unconfirmed_digest:
+            self._send_confirmation(requests.ConfirmSubmission(entry.id))
+        return replace(entry, unconfirmed_digest=None)
+
+    def _change_model(
+        self, previous: ModelSeries, request: requests.PromoteVersion | requests.RollBackVersion
+    ) -> ModelSeries:
+        """Send `request`, which follows from `previous`, and tell the leader that its answer has arrived."""
+        (series,) = self._send_change(request).models
+        if (change := series.unconfirmed_change) is None:
+            return series
+        if change == previous.unconfirmed_change:
+            _logger.warning(
+                "An equal command, whose answer was not confirmed, has made version %d current. This command "
+                "counts as its repeat, and has changed nothing.",
+                change.number,
+            )
+        self._send_confirmation(requests.ConfirmModelChange(series.name, change))
         return series
+
+    def _send_change(self, request: OperatorRequest) -> ServiceStatus:
+        """Send `request` after the earlier commands' confirmations, so that it counts as no repeat of one."""
+        deliver_confirmations(self._operator.state_directory, self._send_request)
+        return self._send_request(request)
+
+    def _send_confirmation(self, confirmation: requests.Confirmation) -> None:
+        try:
+            self._send_request(confirmation, min(self._timeout_seconds, CONFIRMATION_TIMEOUT_SECONDS))
+        except NoLeaderError:
+            store_confirmation(self._operator.state_directory, confirmation)
+            _logger.warning(
+                "The command has taken effect, but no leader has answered its confirmation. Within an hour, "
+                "an equal command from another or a read-only copy of the bundle may count as its repeat."
+            )
 
     def _resolve_id(self, prefix: str | None) -> str:
         if prefix is not None and len(prefix) == RUN_ID_LENGTH:

@@ -1,4 +1,4 @@
-"""Gives a command that is repeated after a lost answer the id or the request of its first attempt."""
+"""What an operator's bundle knows of its commands: the unanswered ones, and the undelivered confirmations."""
 
 import fcntl
 import time
@@ -9,12 +9,14 @@ from pathlib import Path
 import msgspec
 
 from fallowmere.errors import InputError
+from fallowmere.files import write_atomically
 from fallowmere.hashing import compute_digest
-from fallowmere.runs.requests import RETRY_WINDOW_SECONDS, OperatorRequest
+from fallowmere.runs.requests import RETRY_WINDOW_SECONDS, Confirmation, OperatorRequest
 from fallowmere.runs.spec import draw_run_id
 
 SUBMISSIONS_DIRECTORY_NAME = "submissions"
 _REQUEST_PREFIX = "request-"
+_CONFIRMATION_PREFIX = "confirmation-"
 
 
 @contextmanager
@@ -22,6 +24,34 @@ def reserve_run_id(state_directory: Path, request: bytes) -> Iterator[str]:
     """Yield the id for `request`, and keep it for the next equal request unless the leader has answered."""
     with _reserve_file(state_directory, compute_digest(request)) as path:
         yield path.suffix[1:]
+
+
+def list_reserved_run_ids(state_directory: Path, request: bytes) -> list[str]:
+    """Return the ids that `reserve_run_id` keeps for `request`."""
+    with suppress(OSError):
+        paths = (state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(f"{compute_digest(request)}.*")
+        return [path.suffix[1:] for path in paths]
+    return []
+
+
+def store_confirmation(state_directory: Path, confirmation: Confirmation) -> None:
+    """Keep `confirmation` for `deliver_confirmations`, unless the bundle is read-only."""
+    content, directory = msgspec.json.encode(confirmation), state_directory / SUBMISSIONS_DIRECTORY_NAME
+    with suppress(OSError):
+        directory.mkdir(parents=True, exist_ok=True)
+        write_atomically(directory / (_CONFIRMATION_PREFIX + compute_digest(content)), content)
+
+
+def deliver_confirmations(state_directory: Path, send_request: Callable[[Confirmation], object]) -> None:
+    """Pass each stored confirmation to `send_request`, and delete it once the leader has answered."""
+    paths = []
+    with suppress(OSError):
+        paths = list((state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(f"{_CONFIRMATION_PREFIX}*"))
+    for path in paths:
+        # A restore may have lost its model.
+        with suppress(OSError, msgspec.DecodeError, InputError):
+            send_request(msgspec.json.decode(path.read_bytes(), type=Confirmation))
+        _delete_file(path)
 
 
 @contextmanager

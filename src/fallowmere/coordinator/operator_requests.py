@@ -10,6 +10,7 @@ from fallowmere.errors import InputError
 from fallowmere.runs.model_changes import change_model
 from fallowmere.runs.requests import (
     ConfirmModelChange,
+    ConfirmSubmission,
     ControlRun,
     ListRuns,
     OperatorRequest,
@@ -23,7 +24,12 @@ from fallowmere.runs.requests import (
 from fallowmere.runs.schedules import control_schedule
 from fallowmere.runs.state import list_published_versions
 from fallowmere.runs.status import RunEvent, RunStatus
-from fallowmere.runs.submissions import is_repeated_submission, submit_run
+from fallowmere.runs.submissions import (
+    find_submission,
+    is_repeated_submission,
+    set_unconfirmed_digest,
+    submit_run,
+)
 
 
 async def answer_request(service: RunService, factory: RunFactory, request: OperatorRequest) -> ServiceStatus:
@@ -36,8 +42,10 @@ async def answer_request(service: RunService, factory: RunFactory, request: Oper
             entry = store.state.schedules.get(request.id) or store.state.get_run(request.id)
             return replace(_describe_entry(service, request.id), spec=store.state.get_spec(entry))
         case SubmitRun():
-            await _submit_run(service, factory, request)
-            return _describe_entry(service, request.spec.id)
+            return _describe_entry(service, await _submit_run(service, factory, request))
+        case ConfirmSubmission():
+            await store.update_state(lambda state: set_unconfirmed_digest(state, request.id, None))
+            return ServiceStatus()
         case ControlRun():
             event = RunEvent(request.action)
             if request.id in store.state.schedules:
@@ -90,14 +98,20 @@ def _describe_entry(service: RunService, entry_id: str) -> ServiceStatus:
     )
 
 
-async def _submit_run(service: RunService, factory: RunFactory, request: SubmitRun) -> None:
+async def _submit_run(service: RunService, factory: RunFactory, request: SubmitRun) -> str:
+    """Return the id of the run or the schedule that stands for `request`."""
     state = service.store.state
     if is_repeated_submission(state, request):
-        return
+        return request.spec.id
+    if entry_id := find_submission(state, request, time.time()):
+        return entry_id
     if await service.has_begun(request.spec.id) and request.spec.id not in service.store.state.runs:
         raise InputError(f"an earlier attempt has made the run {request.spec.id}, which has ended since")
     # The limits and the parent's number are refused before any model is built.
     submit_run(state, request, time.time())
     request = replace(request, spec=await factory.complete_submission(request, state))
     fingerprint = factory.stored_run.spec.key_fingerprint
-    await service.store.update_state(lambda state: submit_run(state, request, time.time(), fingerprint))
+    state = await service.store.update_state(
+        lambda state: submit_run(state, request, time.time(), fingerprint)
+    )
+    return find_submission(state, request, time.time()) or request.spec.id

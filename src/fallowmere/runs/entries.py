@@ -35,6 +35,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
         interim_version: That of its network, published before its trees because its name had no version.
         failure: Why it has failed, or why it is finished although `rounds.count` was raised.
         end_sequence: Orders the ended runs, of which the earliest are dropped.
+        unconfirmed_digest: The `SubmitRun.command_digest`, while the answer to it may have been lost.
     """
 
     format_version: Literal[1] = 1
@@ -61,6 +62,7 @@ class RunEntry(Struct, frozen=True, kw_only=True):
     start_time: float | None = None
     end_time: float | None = None
     end_sequence: int = 0
+    unconfirmed_digest: Digest | None = None
 
 
 class ScheduleEntry(Struct, frozen=True, kw_only=True):
@@ -74,6 +76,7 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
         skipped_count: The periods without a run, because no server was up or the previous run was unfinished.
         last_run: The latest run that it has submitted.
         end_sequence: Orders the cancelled schedules, of which the earliest are dropped.
+        unconfirmed_digest: As in `RunEntry`.
     """
 
     format_version: Literal[1] = 1
@@ -90,3 +93,4 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
     skipped_count: int = 0
     last_run: RunId | None = None
     end_sequence: int = 0
+    unconfirmed_digest: Digest | None = None

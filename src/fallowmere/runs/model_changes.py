@@ -46,11 +46,16 @@ def _is_repeat(
 
 
 def _check_repeat(series: ModelSeries, earlier: UnconfirmedChange, number: int) -> None:
-    """Raise `InputError` if a run has replaced the result of `earlier`, and a new request would undo that."""
+    """Raise `InputError` if a run has given the request for `number` another meaning than `earlier` had."""
     current = series.current_number
     if current != earlier.number and (earlier.is_rollback or number != current):
-        action = "rollback" if earlier.is_rollback else "promotion"
-        raise InputError(
-            f"an earlier {action} made version {earlier.number} of {series.name!r} current, but its answer "
-            f"was lost, and version {current} has become current since. To change that, name the version"
-        )
+        change = f"version {current} has become current since"
+    elif not earlier.is_rollback and number != current:
+        change = f"version {number} has been added since"
+    else:
+        return
+    action = "rollback" if earlier.is_rollback else "promotion"
+    raise InputError(
+        f"an earlier {action} made version {earlier.number} of {series.name!r} current, but its answer "
+        f"was lost, and {change}. To change the current version, name the version"
+    )

@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct
 
 from fallowmere.runs.entries import ParentChoice, PeriodSeconds, RunEntry, ScheduleEntry
-from fallowmere.runs.spec import MAX_SPEC_BYTES, RunId, RunName, RunSpec
+from fallowmere.runs.spec import MAX_SPEC_BYTES, Digest, RunId, RunName, RunSpec
 from fallowmere.runs.versions import ModelSeries, UnconfirmedChange
 
 OPERATOR_PATH = "/v1/operator"
@@ -29,12 +29,21 @@ class SubmitRun(_Request, frozen=True, kw_only=True):
 
     Attributes:
         parent_run: In place of `parent`, a run from whose latest committed round to continue.
+        command_digest: The same for equal commands. Until `ConfirmSubmission`, the leader answers another
+            request with this digest with the run or the schedule of the first, whatever its `spec.id`.
     """
 
     spec: RunSpec
     parent: ParentChoice = None
     parent_run: RunId | None = None
     every_seconds: PeriodSeconds | None = None
+    command_digest: Digest | None = None
+
+
+class ConfirmSubmission(_Request, frozen=True):
+    """State that the operator has received an answer about the run or the schedule `id`."""
+
+    id: RunId
 
 
 class ControlRun(_Request, frozen=True):
@@ -82,8 +91,9 @@ class ConfirmModelChange(_Request, frozen=True):
     change: UnconfirmedChange
 
 
+Confirmation = ConfirmSubmission | ConfirmModelChange
 OperatorRequest = (
-    SubmitRun | ControlRun | ListRuns | ShowRun | PromoteVersion | RollBackVersion | ConfirmModelChange
+    SubmitRun | ControlRun | ListRuns | ShowRun | PromoteVersion | RollBackVersion | Confirmation
 )
 
 

@@ -6,7 +6,7 @@ from fallowmere.errors import InputError
 from fallowmere.runs.approval import BUILTIN_MODELS
 from fallowmere.runs.entries import RunEntry, ScheduleEntry
 from fallowmere.runs.lifecycle import is_first_version_pending, queue_run
-from fallowmere.runs.requests import SubmitRun
+from fallowmere.runs.requests import RETRY_WINDOW_SECONDS, SubmitRun
 from fallowmere.runs.schedules import submit_period
 from fallowmere.runs.spec import RunSpec, compute_spec_digest, encode_spec
 from fallowmere.runs.state import ServiceState
@@ -42,6 +42,28 @@ def is_repeated_submission(state: ServiceState, request: SubmitRun) -> bool:
     return True
 
 
+def find_submission(state: ServiceState, request: SubmitRun, now: float) -> str | None:
+    """Return the id of the entry that `request`, or an equal command that may lack its answer, has made."""
+    if request.spec.id in state.runs or request.spec.id in state.schedules:
+        return request.spec.id
+    entries: list[RunEntry | ScheduleEntry] = [*state.runs.values(), *state.schedules.values()]
+    for entry in entries if request.command_digest else ():
+        is_recent = abs(now - entry.submit_time) < RETRY_WINDOW_SECONDS
+        is_equal = entry.unconfirmed_digest == request.command_digest
+        if is_equal and is_recent and entry.status is not RunStatus.CANCELLED:
+            return entry.id
+    return None
+
+
+def set_unconfirmed_digest(state: ServiceState, entry_id: str, digest: str | None) -> ServiceState:
+    """Set the `unconfirmed_digest` of the run or the schedule `entry_id`, if it is listed."""
+    if entry_id in state.runs:
+        return state.put_run(replace(state.runs[entry_id], unconfirmed_digest=digest))
+    if entry_id in state.schedules:
+        return state.put_schedule(replace(state.schedules[entry_id], unconfirmed_digest=digest))
+    return state
+
+
 def check_spec(spec: RunSpec, provisioned_model: str) -> None:
     """Raise `InputError` unless a coordinator whose bundle names `provisioned_model` may load `spec`."""
     if (size := len(encode_spec(spec).encode())) > MAX_SUBMITTED_SPEC_BYTES:
@@ -63,13 +85,13 @@ def submit_run(
     state: ServiceState, request: SubmitRun, now: float, bundle_key_fingerprint: int | None = None
 ) -> ServiceState:
     """Queue the run of `request`, or add its schedule and queue the first period. Raise `InputError`."""
-    if is_repeated_submission(state, request):
+    if is_repeated_submission(state, request) or find_submission(state, request, now):
         return state
     _check_limits(state, request)
     _check_parent(state, request)
     spec, text = request.spec, encode_spec(request.spec)
     if request.every_seconds is None:
-        return queue_run(
+        state = queue_run(
             state,
             text,
             now,
@@ -77,6 +99,7 @@ def submit_run(
             parent_run=request.parent_run,
             bundle_key_fingerprint=bundle_key_fingerprint,
         )
+        return set_unconfirmed_digest(state, spec.id, request.command_digest)
     entry = ScheduleEntry(
         id=spec.id,
         name=spec.name,
@@ -86,6 +109,7 @@ def submit_run(
         every_seconds=request.every_seconds,
         submit_time=now,
         next_time=now,
+        unconfirmed_digest=request.command_digest,
     )
     return submit_period(state.put_spec(text).put_schedule(entry), entry.id, now)
 
