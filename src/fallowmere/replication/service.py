@@ -69,8 +69,12 @@ class PeerService:
             self._blobs.hold_in_memory(write.blobs)
             self._values.hold_in_memory(write.changes)
             sample.is_representative = bool(write.blobs)
-        if not await self.wait_for_watermark(write.base):
-            return False
+            self._blobs.waiting_bases.append(write.base)
+        try:
+            if not await self.wait_for_watermark(write.base):
+                return False
+        finally:
+            self._blobs.waiting_bases.remove(write.base)
         await self._blobs.ensure_omitted_files(write)
         with self._monitor.disk_writes.measure() as sample:
             is_staged = await self._history.stage_write(write, encoded)

@@ -15,6 +15,7 @@ from fallowmere.replication.errors import BlobLostError, DataUnavailableError, P
 from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import RETRY_SECONDS, Moment, Peers
 from fallowmere.replication.ports import Chunks
+from fallowmere.replication.reports import Watermark
 from fallowmere.replication.sync.history import History
 from fallowmere.replication.sync.transfer_window import MAX_TRANSFER_COUNT, TransferWindow
 from fallowmere.replication.writes import HEAD_KEY, StagedWrite
@@ -39,6 +40,7 @@ class Blobs:
 
     Attributes:
         unverified_count: How many files the start has yet to verify.
+        waiting_bases: The `StagedWrite.base` of each received write that waits for the mirror to reach it.
     """
 
     def __init__(self, history: History, peers: Peers, signal: Signal) -> None:
@@ -52,6 +54,7 @@ class Blobs:
         # The round for which each blob was stored. It is kept until that round is committed.
         self._pending_indexes: dict[str, int] = {}
         self._window = TransferWindow()
+        self.waiting_bases: list[Watermark] = []
         self._transfer_count = 0
         self._received_chunk_count = 0
         self._recent_writes = deque[Mapping[str, Buffer]](maxlen=RECENT_WRITE_COUNT)
@@ -125,13 +128,18 @@ class Blobs:
     async def wait_for_transfer(self, has_arrived: Callable[[], object]) -> None:
         """Wait until `has_arrived()`, or until no transfer from the leader makes progress."""
         chunk_count = self._received_chunk_count
-        await self._signal.wait_until(has_arrived, TRANSFER_STALL_SECONDS)
+        await self._signal.wait_until(lambda: has_arrived() or self._is_overtaken(), TRANSFER_STALL_SECONDS)
         while self._transfer_count and chunk_count != self._received_chunk_count:
             chunk_count = self._received_chunk_count
             if await self._signal.wait_until(
                 lambda: has_arrived() or not self._transfer_count, TRANSFER_STALL_SECONDS
             ):
                 return
+
+    def _is_overtaken(self) -> bool:
+        """The leader sends one write at a time, and omits those that a later one has replaced meanwhile."""
+        watermark = self._history.position.watermark
+        return not self._transfer_count and any(base > watermark for base in self.waiting_bases)
 
     def hold_in_memory(self, blobs: Mapping[str, Buffer]) -> None:
         """Serve the `blobs` of a staged write from memory. They get files once etcd has their entry."""
