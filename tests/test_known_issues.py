@@ -12,9 +12,7 @@ from fallowmere.serial_numbers import is_revoked
 from fallowmere.transport.identity import load_certificate
 from tests.lifecycle.stored_simulation import SCORED_TABLE
 from tests.simulation.consensus import check_scenario
-from tests.simulation.consensus_streams import StreamWorkload
-from tests.simulation.scenario_steps import get_machines, restart_replicas
-from tests.simulation.test_consensus_streams import stop_with_seal
+from tests.simulation.scenario_steps import get_machines
 from tests.support.bundles import create_run
 from tests.support.commands import invoke_command, run_command
 from tests.support.stored_runs import extract_fixture
@@ -40,16 +38,6 @@ def test_restored_registry_revokes_a_rekey_that_is_ahead_of_the_clock(tmp_path):
     run_command("provision", "revoke", backup, bank, "--offline")
     serial = load_certificate(directory / "bundles" / bank / "certificate.pem").serial_number
     assert is_revoked(bank, serial, load_node(backup / "bundles" / "operator").revocations.serials)
-
-
-def test_reboot_while_a_seal_is_only_staged_skips_no_round():
-    async def inject_faults(replicas, workload, _):
-        await stop_with_seal(replicas, workload, is_mirrored=False)
-        await restart_replicas(replicas)
-        await workload.wait_for_recovery(round_count=4)
-        assert workload.outcome.coverage["completed_seal"]
-
-    check_scenario(inject_faults, 1, 3, StreamWorkload)
 
 
 def test_rebooted_replica_of_three_rejoins_while_another_is_down():

@@ -29,22 +29,37 @@ backup can hold a seal that was never acknowledged, and that another replaced. C
 | Complete a seal that the disks show to be irreplaceable | Chosen. |
 
 A seal in a mirror was ordered by etcd. If a majority has also stored it, every later leader of that history saw it, whatever a restore has lost since. The seed of a new history checks
-the second from the reports (`list_majority_digests`), and each mirror names the replica that wrote it, so that copies of one backup count once. The first leader then gives that secret
+the second from the reports (`create_inheritance`), and each mirror names the replica that wrote it, so that copies of one backup count once. The first leader then gives that secret
 the new history's id, in one write, and goes on as after any failover. An ordinary round is unchanged.
 
 My first version required the majority to have the seed's whole mirror. With several runs on loaded cores the followers often lack the latest write, and 1 of 4 stored seals
 in 11 reboots was still skipped. The reports now have a digest of each entry.
 
-**What remains.** An empty record is still committed in these cases. It changes no model, and counts only towards the limit of 1,000 rounds.
+**A seal that was only staged** still left an empty record: 2 of 14 reboots of a continuous run. It might have been released, or never ordered. A key holder now releases a seal only from its mirror,
+so one that is in no mirror has no sum. The first leader deletes it, and the round is retried. So it does with a seal that a majority lacks although they have its secret.
 
-- The power fails while a seal is staged and in no mirror. It may be released, or never ordered. That lasts about one etcd write and one fsync, which is a large share of a tiny round: of 14 reboots of a
-  continuous test run on two loaded cores, 5 left a stored seal, of which 3 were completed and 2 were only staged. Holders that wait for their mirror would settle it, for an fsync in each round. So would replicas that
-  tell a new leader of a staged seal that its claim has displaced, so that it draws a new secret; a seal that a majority has staged could then be completed. That is not built.
-- A stored seal has a bank that was revoked since, or lacks a raised quorum, or its keys are lost. No fix is possible: its masks may be released, so a retry would be the round's second sum, and it must not be merged.
-- A restore that loses a seal lets that round's number get a second sum, of new uploads under a new secret. No restored server knows of the seal, and the banks are never told of one.
+| Option | Verdict |
+| --- | --- |
+| Complete a staged seal unless the directories are copies | No added wait, but a snapshot of whole disks could bring back a seal that another had replaced: two sums of the same uploads. |
+| Holders remember a staged seal that a claim has displaced | Needs a new durable entry, and does not settle a seal that a minority has staged. |
+| Retry every seal that cannot be completed | A second sum for a round whose masks were released, in plain reboots. |
+| Release only from the mirror | Chosen. The commit already had to wait for that mirror write, but it overlapped the release and the merge. |
 
-**Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6.
+**A restore gave the open round a second sum.** The first fix retried every round without a stored seal, also after a restore that had lost its seal. The seed now counts the disks that are copies of another
+replica's, and empty ones under the override. Unless a majority has its own, the open round is skipped, as in 8324d74. My first version counted empty disks without the override too; the simulation showed a skip after one wiped disk beside a replica that had never joined.
 
-**Tests.** `test_reboot_after_a_seal_is_stored_completes_that_seal`, `test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history`,
+**What remains.** An empty record changes no model, and counts only towards the limit of 1,000 rounds. It is still committed in these cases.
+
+- The round may have a sum that must not or cannot be merged: its stored seal has a bank that was revoked since, lacks a raised quorum or has lost its keys, a restore may have lost the seal, or the disks that would tell are missing.
+  A retry would be the round's second sum, so the two promises exclude each other.
+- Its layout is too small for a grown cohort. The layout is part of the committed state, so only a commit can change it.
+
+A rollback that no server can tell from a reboot can give the open round's number a second sum, of new uploads under a new secret: a snapshot of whole disks, or each replica's own backup. For a minority, that takes a
+reboot of the others between the seal and its commit, and an old disk from within that round or a holder that has released before the others had the seal in their mirrors.
+
+**Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6. A release waits for the holder's mirror, and the first leader after a reboot makes one more write.
+
+**Tests.** `test_reboot_while_a_seal_is_only_staged_retries_its_round`, `tests/replication/test_inheritance.py`, the planted bug `restored_round_gets_a_second_sum`,
+`test_reboot_after_a_seal_is_stored_completes_that_seal`, `test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history`,
 `test_reboot_before_a_seal_is_stored_retries_the_round_under_its_number`, `test_rounds_without_a_sum_count_towards_nothing`, `test_repeated_sum_is_compared_with_the_sums_before_a_skipped_round`, and the simulation, whose `check_no_empty_round`
 now accepts an empty round only with a seal or a changed layout.

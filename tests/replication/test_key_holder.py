@@ -20,7 +20,7 @@ REFERENCE = RoundReference("run", CONTEXT.run_id, CONTEXT.digest)
 
 @pytest.fixture
 def holder():
-    async def wait_for_value(find_value):
+    async def wait_for_value(find_value, is_mirrored):
         return find_value(encode_secret(SECRET))
 
     key = NodeKey(REPLICA_KEYS[1], AnnouncedKey("replica-1", CONTEXT.replica_keys[1]))

@@ -27,7 +27,7 @@ SEAL = Seal(CONTEXT.digest, tuple(ENVELOPES[1:]), b"", tuple(AnnouncedKey(bank) 
 
 
 def create_holder():
-    async def wait_for_value(find_value):
+    async def wait_for_value(find_value, is_mirrored):
         return find_value(encode_secret(SECRET) | encode_seal(SEAL, CONTEXT.run_id)[0])
 
     replica = SimpleNamespace(wait_for_value=wait_for_value, get_history_id=lambda: SECRET.history_id)

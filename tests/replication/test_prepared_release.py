@@ -40,7 +40,7 @@ SEAL, OTHER_SEAL = create_seal(BANKS[:QUORUM]), create_seal(BANKS[1 : QUORUM + 1
 async def create_holder(index, stored_seals):
     """Return a holder that has opened `SEAL`'s round, and whose disk has the last of `stored_seals`."""
 
-    async def wait_for_value(find_value):
+    async def wait_for_value(find_value, is_mirrored):
         return find_value(encode_secret(SECRET) | encode_seal(stored_seals[-1], CONTEXT.run_id)[0])
 
     replica = SimpleNamespace(wait_for_value=wait_for_value, get_history_id=lambda: SECRET.history_id)

@@ -73,13 +73,14 @@ class StreamWorkload(Workload):
     Attributes:
         key_versions: A replica that starts with another number here has another masking key.
         skip_reasons: Why each skipped round had no sum.
+        retry_count: How many of those the leader would have retried under their number instead.
     """
 
     def __init__(self, rng, pause_seconds):
         super().__init__(rng, pause_seconds)
         self.holders = {}
         self.key_versions = defaultdict(int)
-        self.skip_reasons = []
+        self.skip_reasons, self.retry_count = [], 0
         self._released_seals = {}
         self._models = {}
         self._acknowledged_rounds = {}
@@ -226,6 +227,7 @@ class StreamWorkload(Workload):
         if isinstance(result, SkipRound):
             self.outcome.coverage["skipped_round"] += 1
             self.skip_reasons.append(result.reason)
+            self.retry_count += result.keeps_number
             return None
         banks = {contribution.bank for contribution in result.seal.contributions}
         is_exact = np.allclose(result.total.decode()["banks"], [bank in banks for bank in BANKS], atol=1e-3)

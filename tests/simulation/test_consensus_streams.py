@@ -245,11 +245,13 @@ def test_follower_with_a_slow_disk_delays_no_round_and_has_no_backlog_afterwards
     check_scenario(inject_faults, 2, 3, StreamWorkload)
 
 
-async def stop_with_seal(replicas, workload, is_mirrored, before_stop=None):
+async def stop_with_seal(replicas, workload, is_mirrored, before_stop=None, before_seal=None):
     """Cut the power of all replicas before any commit of a seal. Unless `is_mirrored`, it is only staged."""
     await workload.wait_for_recovery(round_count=4)
     workload.is_paused = True
     await asyncio.sleep(2.0)
+    if before_seal:
+        await before_seal()
     if not is_mirrored:
         replicas.etcd.watches_held_until = get_loop_time() + 5.0
     with mock.patch.object(workload, "_commit_masked", lambda *_, **__: asyncio.Event().wait()):
@@ -281,6 +283,24 @@ def test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history(d
         assert workload.skip_reasons and not workload.outcome.coverage["completed_seal"]
 
     check_scenario(inject_faults, 2, 3, StreamWorkload)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+def test_reboot_while_a_seal_is_only_staged_retries_its_round(replica_count):
+    async def inject_faults(replicas, workload, _):
+        release_counts = []
+
+        async def count_releases():
+            await asyncio.sleep(0)
+            release_counts.append(workload.outcome.coverage["release"])
+
+        await stop_with_seal(replicas, workload, False, count_releases, count_releases)
+        assert release_counts[0] == release_counts[1]
+        await restart_replicas(replicas)
+        await workload.wait_for_recovery(round_count=4)
+        assert workload.retry_count == len(workload.skip_reasons) > 0
+
+    check_scenario(inject_faults, 1, replica_count, StreamWorkload)
 
 
 def test_seal_is_completed_although_the_followers_lack_a_later_write():

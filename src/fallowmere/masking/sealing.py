@@ -81,8 +81,8 @@ class SkipRound(Struct, frozen=True):
     """Abandon the round's secret, which never gets another sum.
 
     Attributes:
-        keeps_number: The round is retried with a new secret. Otherwise it has a seal, whose masks may have
-            been released, or an unfit layout. It is then committed without contributions, and the next round
+        keeps_number: The round is retried with a new secret. Otherwise the masks of a seal may have been
+            released, or its layout is unfit. It is then committed without contributions, and the next round
             repeats its work.
     """
 
@@ -131,7 +131,8 @@ class Sealer:
 
     def _start_round(self, event: Started) -> Action | None:
         if event.history_id != self._secret.history_id:
-            return self._skip_round(RESTORE_REASON, keeps_number=event.stored_seal is None)
+            has_no_sum = event.stored_seal is None and not self._secret.may_lack_seal
+            return self._skip_round(RESTORE_REASON, keeps_number=has_no_sum)
         if event.stored_seal is not None:
             return self._write_seal(event.stored_seal)
         self.phase = Phase.COLLECTING

@@ -22,6 +22,7 @@ class RoundSecret(msgspec.Struct, frozen=True):
             id only if it has a seal that is known to be its only one.
         quorum: No replica releases the masks of fewer banks.
         masking: In a retry, what replaces the `CommitRecord.masking` of the previous round.
+        may_lack_seal: A restore may have lost its seal. The round may have a sum, so it is not retried.
     """
 
     context: RoundContext
@@ -29,6 +30,7 @@ class RoundSecret(msgspec.Struct, frozen=True):
     history_id: str
     quorum: int = 1
     masking: bytes = b""
+    may_lack_seal: bool = False
 
 
 class Seal(msgspec.Struct, frozen=True, dict=True):

@@ -88,6 +88,7 @@ class ReplicaComponents:
             watermark=state.watermark,
             has_staged_write=state.has_staged_write,
             resident_digests=self.history.resident_digests,
+            is_copy=self.history.is_copy,
             summary=state.summary,
             origin=self.history.origin,
             head_round=tail.index,

@@ -178,13 +178,15 @@ class Replica:
         with self._open_read() as components:
             return await components.history.read_prefix(prefix)
 
-    async def wait_for_value(self, find_value: Callable[[Entries], _Value | None]) -> _Value:
+    async def wait_for_value(
+        self, find_value: Callable[[Entries], _Value | None], is_mirrored: bool = False
+    ) -> _Value:
         """Return what `find_value` finds in this disk's entries of `RESIDENT_PREFIX`, once it finds anything.
 
-        They include the latest write, which may never be acknowledged.
+        Unless `is_mirrored`, they include the staged write, which may never be acknowledged.
         """
         with self._open_read() as components:
-            return await components.history.wait_for_value(find_value)
+            return await components.history.wait_for_value(find_value, is_mirrored)
 
     def is_reachable(self, name: str) -> bool:
         """Return whether `name` is this replica, or a peer that answers."""

@@ -23,7 +23,7 @@ DATA_PREFIX = "data/"
 REVOKED_PREFIX = "revoked/"
 # Each replica also keeps these entries in memory. A read of the mirror queues behind its fsyncs.
 RESIDENT_PREFIX = "masking/"
-# The `Inheritance` of the present history, if it has one. It follows `DATA_PREFIX`.
+# The `Inheritance` of the present history, until a leader has applied it. It follows `DATA_PREFIX`.
 INHERITANCE_KEY = RESIDENT_PREFIX + "inheritance"
 
 CHUNK_BYTES = 256 << 10
@@ -55,10 +55,15 @@ class Inheritance(Struct, frozen=True):
     Attributes:
         settled_keys: The resident keys, without `DATA_PREFIX`, whose value etcd had ordered and a majority
             had stored. Every later leader of that history saw those values.
+        minority_keys: Those whose value has never been in the mirrors of a majority, unless a disk was
+            rolled back unnoticed.
+        is_restored: No majority had disks of their own, so any later write may be lost.
     """
 
     history_id: str
     settled_keys: frozenset[str] = frozenset()
+    minority_keys: frozenset[str] = frozenset()
+    is_restored: bool = False
 
 
 def encode_frame(content: bytes) -> bytes:

@@ -21,7 +21,7 @@ from fallowmere.masking.streams import generate_seed
 from fallowmere.protocol.records import CommitRecord
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
-from fallowmere.replication.writes import RESIDENT_PREFIX, Entries
+from fallowmere.replication.writes import INHERITANCE_KEY, RESIDENT_PREFIX, Entries
 
 _NO_HISTORY_ID = "none"
 
@@ -66,12 +66,12 @@ class EpochMasking:
         return RoundSecret(context, challenge, self._leadership.history_id, quorum, masking)
 
     async def adopt_seals(self) -> None:
-        """Let this history complete the seals that it has inherited, as after a reboot of all replicas."""
+        """Decide on the open rounds that this history has inherited, as after a reboot of all replicas."""
+        if INHERITANCE_KEY not in self._entries:
+            return
         for run_id in self._leadership.list_streams():
-            if secret := store.find_inherited_secret(self._entries, run_id):
-                entries = store.encode_secret(replace(secret, history_id=self._leadership.history_id))
-                self._entries.update(entries)
-                await self._leadership.write(entries)
+            await self._write(*store.apply_inheritance(self._entries, run_id, self._leadership.history_id))
+        await self._write({}, [INHERITANCE_KEY])
 
     async def replace_secret(self, secret: RoundSecret, puts: Entries, deletes: Sequence[str]) -> None:
         """Store the `secret` of an open round that has no seal, in one write with `puts` and `deletes`."""
@@ -118,6 +118,11 @@ class EpochMasking:
         """Pass `forwarded` to its round, if that is open."""
         for masked_round in list(self._open_rounds.values()):
             masked_round.receive_openings(forwarded)
+
+    async def _write(self, puts: Entries, deletes: Sequence[str]) -> None:
+        if puts or deletes:
+            self._entries = {key: value for key, value in self._entries.items() if key not in deletes} | puts
+            await self._leadership.write(puts, deletes)
 
     def _list_keys(self, run_id: str) -> list[str]:
         return [key for key in self._entries if key.startswith(store.get_run_prefix(run_id))]

@@ -237,8 +237,9 @@ class LocalHolder:
         """Return this holder's mask sums, after logging that it does."""
         reference, digest = request.round, request.release.seal_digest
         held = await self._get_round(reference)
-        seal = await self._wait_for_value(partial(held.find_seal, digest), "seal")
         await held.load_worker_totals()
+        # After a reboot, the mirrors then show whether the seal can have a sum.
+        seal = await self._wait_for_value(partial(held.find_seal, digest), "seal", is_mirrored=True)
         history_id = self._replica.get_history_id()
         answer = await _compute_in_thread(held, held.release_masks, seal, request.release, history_id)
         fields = {"run": reference.run, "run_id": reference.run_id, "round": held.secret.context.round}
@@ -293,11 +294,11 @@ class LocalHolder:
         return held
 
     async def _wait_for_value(
-        self, find_value: Callable[[Entries], _Value | None], description: str
+        self, find_value: Callable[[Entries], _Value | None], description: str, is_mirrored: bool = False
     ) -> _Value:
         try:
             async with asyncio.timeout(STORAGE_TIMEOUT_SECONDS):
-                return await self._replica.wait_for_value(find_value)
+                return await self._replica.wait_for_value(find_value, is_mirrored)
         except TimeoutError:
             raise RefusalError(Reason.UNAVAILABLE, f"this replica lacks the round's {description}") from None
 

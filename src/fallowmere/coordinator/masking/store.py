@@ -10,6 +10,7 @@ masking/inheritance             see `Inheritance`
 from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from fallowmere.masking.keys import AnnouncedKey
 from fallowmere.masking.seals import RoundSecret, Seal
@@ -70,12 +71,21 @@ def decode_seal(entries: Mapping[str, bytes], run_id: str) -> Seal | None:
     return msgspec.msgpack.decode(b"".join([*parts, last_part]), type=Seal)
 
 
-def find_inherited_secret(entries: Mapping[str, bytes], run_id: str) -> RoundSecret | None:
-    """Return the secret of `run_id` if it is of the previous history, where it can have had only one seal."""
-    seal_key = get_run_prefix(run_id) + "seal"
-    if INHERITANCE_KEY not in entries or seal_key not in entries:
-        return None
+def apply_inheritance(
+    entries: Mapping[str, bytes], run_id: str, history_id: str
+) -> tuple[Entries, list[str]]:
+    """Return the puts and the deletes with which the history `history_id` takes over the round of `run_id`.
+
+    A seal that can have been the secret's only one is completed. One whose masks cannot have been released
+    is deleted, so that the round is retried. Any other stays with its secret's history, and is skipped.
+    """
     inheritance = msgspec.json.decode(entries[INHERITANCE_KEY], type=Inheritance)
-    secret = decode_secret(entries, run_id)
-    is_inherited = secret is not None and secret.history_id == inheritance.history_id
-    return secret if is_inherited and seal_key in inheritance.settled_keys else None
+    secret, seal_key = decode_secret(entries, run_id), get_run_prefix(run_id) + "seal"
+    if secret is None or secret.history_id == history_id:
+        return {}, []
+    is_sealed = seal_key in entries and secret.history_id == inheritance.history_id
+    if is_sealed and seal_key in inheritance.settled_keys:
+        return encode_secret(replace(secret, history_id=history_id)), []
+    if inheritance.is_restored:
+        return encode_secret(replace(secret, may_lack_seal=True)), []
+    return {}, [seal_key] if is_sealed and seal_key in inheritance.minority_keys else []

@@ -8,7 +8,6 @@ A restarted replica counts as trusted if its witness vouches for its disk and it
 A disk that is known to be damaged, or to hold another history than a majority, counts as a wiped one.
 """
 
-from collections import Counter
 from collections.abc import Sequence, Set
 from itertools import combinations, permutations
 
@@ -175,19 +174,6 @@ def is_continuous(reports: Sequence[ReplicaReport], names: Sequence[str]) -> boo
     reports = _discount_disks(reports, list_foreign_names(reports, len(names)), len(names))
     current_count = sum(_has_current_disk(report, reports, len(names)) for report in reports)
     return current_count >= get_majority(len(names)) and not any(report.is_forced for report in reports)
-
-
-def list_majority_digests(
-    seed: ReplicaReport, reports: Sequence[ReplicaReport], replica_count: int
-) -> set[str]:
-    """Return the `resident_digests` that a majority has stored in the generation of the mirror of `seed`."""
-    counts = Counter(
-        digest
-        for report in reports
-        if report.summary and seed.summary and report.summary.ancestry == seed.summary.ancestry
-        for digest in report.resident_digests
-    )
-    return {digest for digest, count in counts.items() if count >= get_majority(replica_count)}
 
 
 def check_recovery_quorum(

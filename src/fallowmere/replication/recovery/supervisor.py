@@ -36,7 +36,6 @@ from fallowmere.replication.recovery.start_rules import (
     is_continuous,
     is_file_quorum,
     is_overridden,
-    list_majority_digests,
 )
 from fallowmere.replication.recovery.timeouts import (
     STALL_SECONDS,
@@ -299,7 +298,8 @@ class Supervisor:
                 seed.generation,
                 is_overridden(reports, self._names),
                 is_continuous(reports, self._names),
-                list_majority_digests(reports[0], reports, len(self._names)),
+                reports,
+                len(self._names),
             )
             await self._serve_generation(seed.generation)
 

@@ -7,7 +7,7 @@ A verified record leaves the log only under the operator's override, and after t
 """
 
 import secrets
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
@@ -26,7 +26,8 @@ from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.log.index import LogTail
 from fallowmere.replication.peers import Peers
 from fallowmere.replication.ports import Environment, EtcdApi
-from fallowmere.replication.reports import Ancestor, RecordId, Watermark
+from fallowmere.replication.reports import Ancestor, RecordId, ReplicaReport, Watermark
+from fallowmere.replication.sync.inheritance import apply_resident, create_inheritance, hash_resident
 from fallowmere.replication.writes import (
     ANCESTRY_KEY,
     DATA_PREFIX,
@@ -36,11 +37,9 @@ from fallowmere.replication.writes import (
     HISTORY_KEY,
     INHERITANCE_KEY,
     OWNER_KEY,
-    RESIDENT_PREFIX,
     REVOKED_PREFIX,
     Changes,
     Entries,
-    Inheritance,
     StagedWrite,
     parse_revoked_serials,
 )
@@ -67,7 +66,7 @@ class History:
     Attributes:
         is_forced: The operator's override applies, until the replica serves.
         id: Changes with each generation that may lack acknowledged writes. Set when the replica catches up.
-        resident_digests: See `ReplicaReport`.
+        resident_digests, is_copy: See `ReplicaReport`.
     """
 
     def __init__(self, environment: Environment, peers: Peers, signal: Signal) -> None:
@@ -76,6 +75,7 @@ class History:
         self.is_forced = False
         self.id = ""
         self.resident_digests: frozenset[str] = frozenset()
+        self.is_copy = False
         self._name = environment.name
         self._unverified_digest: str | None = None
         self._is_archived = False
@@ -124,9 +124,10 @@ class History:
     async def load_resident_digests(self) -> None:
         """Set `resident_digests`, unless the mirror is a copy of another replica's."""
         entries, staged = await self.storage.read_entries(""), self.storage.staged_write
+        self.is_copy = entries.get(OWNER_KEY) not in (None, self._name.encode())
         if entries.get(OWNER_KEY) == self._name.encode():
-            staged_digests = _hash_resident(staged.changes if staged else {}).values()
-            self.resident_digests = frozenset([*_hash_resident(entries).values(), *staged_digests])
+            staged_digests = hash_resident(staged.changes if staged else {}).values()
+            self.resident_digests = frozenset([*hash_resident(entries).values(), *staged_digests])
 
     async def load_revocations(self) -> None:
         """Refuse the certificates that this disk lists as revoked."""
@@ -147,11 +148,14 @@ class History:
         entries = await self.storage.read_entries(DATA_PREFIX + prefix)
         return {key.removeprefix(DATA_PREFIX): value for key, value in entries.items()}
 
-    async def wait_for_value(self, find_value: Callable[[Entries], _Value | None]) -> _Value:
-        """Return the first result of `find_value` for the resident entries, with the staged write applied."""
+    async def wait_for_value(
+        self, find_value: Callable[[Entries], _Value | None], is_mirrored: bool
+    ) -> _Value:
+        """See `Replica.wait_for_value`."""
         while True:
             entries, staged = self._resident_entries, self.storage.staged_write
-            if (result := find_value(_apply_resident(entries, staged.changes if staged else {}))) is not None:
+            changes = staged.changes if staged and not is_mirrored else {}
+            if (result := find_value(apply_resident(entries, changes))) is not None:
                 return result
             while entries is self._resident_entries and staged is self.storage.staged_write:
                 await self._signal.next_change.wait()
@@ -211,12 +215,13 @@ class History:
         generation: int,
         is_forced: bool,
         is_continuous: bool,
-        majority_digests: Set[str],
+        reports: Sequence[ReplicaReport],
+        replica_count: int,
     ) -> None:
         """Copy the mirror and its staged write, which may have been acknowledged, into an empty cluster.
 
         Args:
-            majority_digests: The `ReplicaReport.resident_digests` that a majority has.
+            reports: This replica's, and then those of the peers that have promised `generation`.
         """
         await self.storage.verify_entries()
         entries: dict[str, bytes | None] = {EPOCH_KEY: b"0", **await self.storage.read_entries("")}
@@ -230,9 +235,7 @@ class History:
         entries[ANCESTRY_KEY] = msgspec.json.encode(extend_ancestry(summary.ancestry, ancestor))
         if not is_continuous:
             entries[HISTORY_KEY] = ancestor.id.encode()
-            entries.pop(DATA_PREFIX + INHERITANCE_KEY, None)
-            inheritance = _create_inheritance(mirrored, entries, majority_digests)
-            if inheritance.settled_keys:
+            if inheritance := create_inheritance(mirrored, entries, reports, replica_count):
                 entries[DATA_PREFIX + INHERITANCE_KEY] = msgspec.json.encode(
                     inheritance, order="deterministic"
                 )
@@ -259,10 +262,10 @@ class History:
         """Replace the mirror by `entries`, the content of etcd at `position`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(entries))
         await self.storage.replace_entries(position.watermark, {**entries, OWNER_KEY: self._name.encode()})
-        self.resident_digests = frozenset()
+        self.resident_digests, self.is_copy = frozenset(), False
         self._unverified_digest, self._is_archived = None, False
         self.id = entries.get(HISTORY_KEY, b"").decode()
-        self._resident_entries = _apply_resident({}, entries)
+        self._resident_entries = apply_resident({}, entries)
         self.position = position
         self._signal.notify()
 
@@ -270,7 +273,7 @@ class History:
         """Move the mirror on to `position` by `changes`, after `log_ancestors`."""
         self._revocations.add(parse_revoked_serials(changes))
         await self.storage.apply_changes(position.watermark, changes)
-        self._resident_entries = _apply_resident(self._resident_entries, changes)
+        self._resident_entries = apply_resident(self._resident_entries, changes)
         self.position = position
         self._signal.notify()
 
@@ -371,31 +374,6 @@ class History:
                 async with self._peers.open_transfer(name) as peer:
                     return await peer.read_records(first_index, last_index, digest)
         raise DataUnavailableError(f"no reachable replica has the commit record of round {last_index}")
-
-
-def _apply_resident(entries: Entries, changes: Changes) -> Entries:
-    """Return `entries` after those of `changes` that are resident, without the data prefix."""
-    resident = {
-        key.removeprefix(DATA_PREFIX): value
-        for key, value in changes.items()
-        if key.startswith(DATA_PREFIX + RESIDENT_PREFIX)
-    }
-    return {key: value for key, value in (entries | resident).items() if value is not None}
-
-
-def _hash_resident(entries: Changes) -> dict[str, str]:
-    """Return a digest of each resident entry, by its key without the data prefix."""
-    return {
-        key: compute_digest(key.encode(), b"\0", value) for key, value in _apply_resident({}, entries).items()
-    }
-
-
-def _create_inheritance(mirrored: Changes, exported: Changes, majority_digests: Set[str]) -> Inheritance:
-    # etcd may never have ordered the staged write.
-    ordered = _hash_resident(mirrored).items() & _hash_resident(exported).items()
-    keys = frozenset(key for key, digest in ordered if digest in majority_digests)
-    history_id = (mirrored.get(HISTORY_KEY) or b"").decode()
-    return Inheritance(history_id, keys)
 
 
 def _split_entries(entries: Changes) -> Iterator[Changes]:
