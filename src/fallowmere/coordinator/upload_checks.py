@@ -51,6 +51,9 @@ class UploadChecks:
         if envelope.bank != evidence.bank:
             self._receive_answer(Rejection(evidence.bank, f"its envelope is that of {envelope.bank!r}"))
             return
+        if rejection := self.masked_round.admit_envelope(envelope):
+            self._receive_answer(rejection)
+            return
         self._evidence.setdefault(envelope, []).append(evidence)
         if self._verifier.accepted.get(envelope.bank) == envelope:
             self._apply_verdict(Acceptance(envelope))

@@ -20,6 +20,7 @@ from fallowmere.masking.abandonment import (
     RoundConditions,
     find_abandonment,
 )
+from fallowmere.masking.envelopes import Envelope
 from fallowmere.masking.keys import decode_envelope, decode_masking
 from fallowmere.masking.masked_sum import MaskedSum
 from fallowmere.masking.prepared_release import ReleaseKey, decrypt_release
@@ -88,6 +89,8 @@ class MaskedRound:
         action = self._sealer.handle_event(started)
         self.stored_seal = action.seal if isinstance(action, WriteSeal) else None
         self._queues: dict[str, dict[bytes, None]] = {name: {} for name in capable_names}
+        # The holders that can open every envelope so far.
+        self._common_names = set(capable_names)
         self._is_collecting = action is None
         self._written_seal: Seal | None = None
         self._ciphertexts: dict[str, bytes] = {}
@@ -106,6 +109,20 @@ class MaskedRound:
             for name in self._queues:
                 tasks.create_task(self._stream_envelopes(name, tasks))
                 tasks.create_task(self._announce_seal(name))
+
+    def admit_envelope(self, envelope: Envelope) -> Rejection | None:
+        """Reject `envelope` if no majority could open both it and the earlier ones, as a release must."""
+        omitted_names = self._common_names.intersection(
+            name
+            for name, ciphertext in zip(self._names, envelope.ciphertexts, strict=False)
+            if not ciphertext
+        )
+        if omitted_names and len(self._common_names - omitted_names) < get_majority(len(self._names)):
+            return Rejection(
+                envelope.bank, f"its envelope has no seeds for {', '.join(sorted(omitted_names))}"
+            )
+        self._common_names -= omitted_names
+        return None
 
     def check_envelope(self, encoded: bytes) -> None:
         """Ask every holder to open `encoded`, which `decode_envelope` accepts. Answers go to `on_answer`."""
