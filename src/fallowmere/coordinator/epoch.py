@@ -46,6 +46,8 @@ ISOLATION_SECONDS = 2.0
 # Before its first report, the aggregators may still be starting.
 INITIAL_ISOLATION_SECONDS = 15.0
 MAX_SAMPLED_BANK_COUNT = 100
+# How long a pause or a revocation waits for a merge. Its stored seal might otherwise have to be abandoned.
+MERGE_TIMEOUT_SECONDS = 5.0
 # While a round collects, `Leader.advance` takes about 2 microseconds for each bank of its cohort. After every
 # report and verdict of a large cohort, that would starve the uploads' checks (journal/commit-sequence.md).
 MIN_PACED_BANK_COUNT, ADVANCE_INTERVAL_SECONDS_PER_BANK = 250, 20e-6
@@ -157,8 +159,9 @@ class EpochRunner:
         return driver
 
     async def wait_for_merge(self, run: str) -> None:
-        """Return at a moment at which `run` is not merging, so that it can be removed."""
-        await self.changes.wait_until(lambda: self._find_merged_round(run) is None)
+        """Return at a moment at which `run` can be removed, if possible after its merge."""
+        await self.changes.wait_until(lambda: self._find_merged_round(run) is None, MERGE_TIMEOUT_SECONDS)
+        await self.wait_for_commit(run)
 
     async def wait_for_commit(self, run: str) -> None:
         """Return at a moment at which no commit of `run` is being written."""
@@ -230,9 +233,20 @@ class EpochRunner:
         self.leader.revoke_serials(serials)
         self._announce_change()
         merges = {(run, self._find_merged_round(run)) for run in self.drivers}
-        await self.changes.wait_until(
-            lambda: all(number is None or self._find_merged_round(run) != number for run, number in merges)
-        )
+
+        def list_merging_runs() -> list[str]:
+            return sorted(run for run, number in merges if number and self._find_merged_round(run) == number)
+
+        await self.changes.wait_until(lambda: not list_merging_runs(), MERGE_TIMEOUT_SECONDS)
+        for run in list_merging_runs():
+            await self.changes.wait_until(
+                lambda: run not in list_merging_runs() or not self.drivers[run].is_writing  # noqa: B023
+            )
+            if run in list_merging_runs() and (driver := self.drivers[run]).merges_revoked_upload():
+                # The service loads the run again, and judges its round against `serials`.
+                log_event("merge_interrupted", run=run, round=driver.machine.round)
+                driver.cancel_task()
+                self.remove_run(run)
         # This write also proves that no later leader, which may not know `serials`, has started.
         await write_revoked_serials(self._leadership, serials)
         log_event("certificates_revoked", serials=sorted(serials))

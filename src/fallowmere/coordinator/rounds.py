@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fallowmere.codec.layout import UploadLayout
@@ -25,6 +26,7 @@ from fallowmere.protocol.messages import RunDirective, RunReport, SumRequest
 from fallowmere.protocol.records import CommitRecord, Contribution
 from fallowmere.protocol.round_machine import RoundMachine
 from fallowmere.protocol.status import Phase
+from fallowmere.serial_numbers import is_revoked
 from fallowmere.transport.sums import SumUnavailableError
 
 # All directives of a round together carry this many bytes of client blobs. The others pass down the tree.
@@ -89,6 +91,8 @@ class RoundDriver:
         self._supplied_aggregators: set[str] = set()
         self._early_view: EarlyView | None = None
         self._checks: UploadChecks | None = None
+        self._merged_seal: Seal | None = None
+        self._task: asyncio.Task[None] | None = None
 
     @property
     def stage_name(self) -> str:
@@ -110,6 +114,7 @@ class RoundDriver:
     async def run(self) -> None:
         """Commit rounds until the run is finished. Raise what makes it fail, or `LeadershipLostError`."""
         assert self._committer is not None
+        self._task = asyncio.current_task()
         while self.machine.phase is not Phase.FINISHED:
             async with open_task_group() as group:
                 task = group.create_task(self._prepare_merge(self._committer))
@@ -121,6 +126,20 @@ class RoundDriver:
                 await self._commit_round(self._committer, merged)
         # A finished run stays in the directives, without its state in memory.
         self._committer = None
+
+    def cancel_task(self) -> None:
+        """Cancel the caller of `run`, which must not be `is_writing`. A merge's thread goes on unheeded."""
+        assert self._task is not None
+        self._task.cancel()
+
+    def merges_revoked_upload(self) -> bool:
+        """Return whether the merge in progress may have an upload by or through a revoked certificate."""
+        seal = self._merged_seal or (self._checks.masked_round.seal if self._checks else None)
+        revoked_serials = self.machine.revoked_serials
+        return seal is not None and (
+            seal.serials is UNSET
+            or any(is_revoked(name, serial, revoked_serials) for name, serial in seal.serials)
+        )
 
     def receive_action(self, action: Commit | VerifyUpload | Seal | Unseal | RunFailure) -> None:
         """Take in an `action` of `machine`."""
@@ -298,6 +317,7 @@ class RoundDriver:
             return None
         log_event("round_summed", run=seal.run, round=seal.round)
         machine.begin_merge(get_loop_time())
+        self._merged_seal = seal
         return total
 
     def _is_current(self, seal: Seal) -> bool:
@@ -352,7 +372,7 @@ class RoundDriver:
         self._begin_collection()
 
     def _begin_collection(self) -> None:
-        self.is_writing = False
+        self.is_writing, self._merged_seal = False, None
         self.open_round()
         self._pushed_sums.clear()
         self._announce_change()
