@@ -21,4 +21,7 @@ sets the new key aside too. If other settings change at the same time, it looked
 
 **Third check.** That remainder overwrote the banks' key too. Without the `warm_start` file, `provision` cannot know whether the run with the new key was an edit or has produced the parent:
 both leave the same registry. Guessing the earlier key would stop every bank in the second case. It now refuses while the bundles have the new key and no copy of the earlier one, and names three ways on.
-If the bundles have both keys, they ship both, so none is lost (`test_warm_start_of_unknown_origin_ships_no_key_over_the_only_copies_of_another`).
+If the bundles have both keys, they ship both, so none is lost.
+
+**No guess at all.** In the other cases `provision` still took the latest run's key, and the banks refused the run if the parent was older. It now refuses whenever it cannot read the file and the earlier runs have more
+than one key. That replaces the narrower check. The cost is one file to copy, also for a forgotten `warm_start`. The test is `test_warm_start_of_unknown_origin_is_refused_after_a_change_of_the_key`.

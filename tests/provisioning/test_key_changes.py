@@ -155,7 +155,8 @@ def test_undone_edit_of_the_training_settings_restores_the_category_key(output, 
     provision(create_run(training=TrainingSettings(seed=1)), output)
     next_key = load_member(output, "bank-a").load_category_key()
     for training, expected in ((correction, key), (TrainingSettings(seed=1), next_key), (correction, key)):
-        result = provision(create_run(banks=("bank-a", "bank-c"), training=training), output)
+        origin = RunOrigin(parent_digest="0" * 64) if training.warm_start else None
+        result = provision(create_run(banks=("bank-a", "bank-c"), training=training), output, origin=origin)
         assert not result.has_replaced_category_key
         for name in ("bank-a", "bank-c"):
             assert load_member(output, name).load_category_key() == expected
@@ -163,13 +164,16 @@ def test_undone_edit_of_the_training_settings_restores_the_category_key(output, 
     assert result.category_key_holders == ("bank-b",)
 
 
-@pytest.mark.parametrize("correction", [(0, None), (1, "/model")], ids=["undone", "forgotten_warm_start"])
+@pytest.mark.parametrize("correction", [(0, None), (1, "model")], ids=["undone", "forgotten_warm_start"])
 def test_undone_edit_ships_no_key_over_the_only_copies_of_the_runs_key(output, tmp_path, correction):
     def provision_seed(seed, warm_start=None):
-        run = create_run(banks=("bank-a",), training=TrainingSettings(seed=seed, warm_start=warm_start))
+        path = warm_start and str(tmp_path / warm_start)
+        run = create_run(banks=("bank-a",), training=TrainingSettings(seed=seed, warm_start=path))
         (tmp_path / "run.toml").write_bytes(encode_toml(run))
         return run_command("provision", tmp_path / "run.toml", "--output", output)
 
+    fingerprints = np.array([load_member(output, "bank-a").load_category_key().fingerprint], np.uint32)
+    save_file({SCALING_PREFIX + KEY_FINGERPRINT: fingerprints}, tmp_path / "model")
     for path in output.glob("bundles/*/category.key"):
         path.unlink()
     assert "a new category.key" in provision_seed(1)
@@ -185,26 +189,26 @@ def delete_category_keys(output):
         path.unlink()
 
 
-@pytest.mark.parametrize("remedy", ["file", "earlier_run", "installed"])
-def test_warm_start_of_unknown_origin_ships_no_key_over_the_only_copies_of_another(output, remedy):
+@pytest.mark.parametrize("has_bundled_keys", [False, True])
+@pytest.mark.parametrize("seed", [1, 2], ids=["forgotten_warm_start", "new_run"])
+@pytest.mark.parametrize("parent_index", [0, 1])
+def test_warm_start_of_unknown_origin_is_refused_after_a_change_of_the_key(
+    output, has_bundled_keys, seed, parent_index
+):
     def provision_training(origin=None, **settings):
         provision(create_run(banks=("bank-a",), training=TrainingSettings(**settings)), output, origin=origin)
         return load_member(output, "operator").run.get_spec().key_fingerprint
 
-    first_key = provision_training()
-    delete_category_keys(output)
-    second_key = provision_training(seed=1)
-    with pytest.raises(InputError, match=f"{second_key:08x}, which would overwrite {first_key:08x}"):
-        provision_training(seed=2, warm_start="/model")
-    if remedy == "earlier_run":
-        provision_training()
-    elif remedy == "installed":
+    keys = [provision_training()]
+    if not has_bundled_keys:
         delete_category_keys(output)
-    origin = RunOrigin(parent_digest="0" * 64, parent_key_fingerprint=first_key) if remedy == "file" else None
-    expected_key = second_key if remedy == "installed" else first_key
-    for _ in range(2):
-        assert provision_training(origin, seed=2, warm_start="/model") == expected_key
-        assert not list(output.glob("bundles/*/category.key"))
+    keys.append(provision_training(seed=1))
+    with pytest.raises(InputError, match="its category key is unknown"):
+        provision_training(seed=seed, warm_start="/model")
+    origin = RunOrigin(parent_digest="0" * 64, parent_key_fingerprint=keys[parent_index])
+    for known_origin in (origin, None):
+        assert provision_training(known_origin, seed=seed, warm_start="/model") == keys[parent_index]
+        assert any(output.glob("bundles/*/category.key")) == (has_bundled_keys or parent_index == 1)
 
 
 def test_readmitted_bank_gets_the_category_key_of_the_present_run(output):

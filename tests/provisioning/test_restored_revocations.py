@@ -2,7 +2,9 @@
 
 import asyncio
 import shutil
+import time
 from contextlib import aclosing
+from types import SimpleNamespace
 
 import pytest
 
@@ -16,12 +18,13 @@ from fallowmere.coordinator.revocations import (
 )
 from fallowmere.monitoring.observer import Observer
 from fallowmere.protocol.refusals import Reason
+from fallowmere.provisioning import authority, lifecycle
 from fallowmere.provisioning.lifecycle import renew_certificates, replace_key
 from fallowmere.replication.witness import get_witness_path
 from fallowmere.serial_numbers import EPOCH_SECONDS, encode_cutoff, encode_serial
 from fallowmere.transport.revocation_proofs import PROOF_FILE_NAME
 from fallowmere.transport.revocations import encode_revocation_list
-from tests.support.deployment import run_command
+from tests.support.deployment import WAIT_TIMEOUT_SECONDS, run_command
 
 
 @pytest.mark.parametrize("has_new_key", [False, True])
@@ -63,6 +66,22 @@ async def test_revoke_covers_a_readmission_that_neither_the_backup_nor_a_server_
     await cluster.wait_for_rounds(2)
     cluster.start_members(bank)
     await cluster.wait_for_contribution(bank)
+
+
+async def test_revoke_covers_a_rekey_after_the_backup_although_the_operators_clock_is_behind(
+    cluster, tmp_path, monkeypatch
+):
+    bank = cluster.banks[0]
+    backup = await asyncio.to_thread(shutil.copytree, cluster.output_directory, tmp_path / "backup")
+    await cluster.kill_members(bank)
+    replace_key(cluster.output_directory, bank, None)
+    cluster.copy_bundle(bank, "*.pem")
+    for module in (authority, lifecycle):
+        monkeypatch.setattr(module, "time", SimpleNamespace(time=lambda: time.time() - 3600))
+    lifecycle.revoke_members(backup, [bank])
+    await asyncio.to_thread(lifecycle.publish_revocations, backup, WAIT_TIMEOUT_SECONDS, [bank])
+    await cluster.wait_for_rounds(2)
+    assert await cluster.get_refusal(bank, "root") is Reason.CERTIFICATE_REVOKED
 
 
 def remove_host_files(cluster, names):

@@ -142,7 +142,7 @@ def revoke_members(directory: Path, names: tuple[str, ...], offline: bool, timeo
     if offline:
         click.echo("Revoked. Copy revoked.json from each bundle before its holder starts.")
         return
-    leader = lifecycle.publish_revocations(directory, timeout)
+    leader = lifecycle.publish_revocations(directory, timeout, names)
     click.echo(f"Revoked {', '.join(names)}; recorded by {leader}.")
 
 

@@ -136,9 +136,10 @@ class Authority:
         )
         self.add_issuance(issuance)
 
-    def revoke_member(self, name: str) -> None:
-        """Revoke every key that has been certified for `name`, whether or not the registry has it."""
-        self.revoke_serials([max(encode_cutoff(name, _get_time()), self._get_latest_serial(name))])
+    def revoke_member(self, name: str, min_time: float = 0.0) -> None:
+        """Revoke the registered keys of `name`, and all certified until now or the Unix time `min_time`."""
+        cutoff = encode_cutoff(name, max(_get_time(), min_time))
+        self.revoke_serials([max(cutoff, self._get_latest_serial(name))])
 
     def revoke_serials(self, serials: Iterable[int]) -> None:
         """Mark the certificates that `serials` covers as revoked, whether or not the registry has them."""

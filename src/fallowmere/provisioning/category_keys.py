@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
-from contextlib import suppress
 from pathlib import Path
 
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, RunConfig
@@ -61,16 +60,6 @@ def read_key_fingerprint(authority_directory: Path) -> int | None:
         return int((authority_directory / FINGERPRINT_FILE_NAME).read_bytes(), 16)
     except (FileNotFoundError, ValueError):
         return None
-
-
-def list_bundled_fingerprints(bundles_directory: Path) -> set[int]:
-    """Return the fingerprints of the intact keys in any bundle, including those that were set aside."""
-    fingerprints: set[int] = set()
-    for path in (bundle / CATEGORY_KEY_FILE_NAME for bundle in bundles_directory.glob("*/")):
-        fingerprints.update(read_backup_keys(path))
-        with suppress(InputError):
-            fingerprints.add(read_category_key(path).fingerprint)
-    return fingerprints
 
 
 def return_to_category_key(authority_directory: Path, bundles_directory: Path, fingerprint: int) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -50,6 +51,7 @@ from fallowmere.provisioning.provision import (
 from fallowmere.serial_numbers import encode_serial
 from fallowmere.transport.client import create_session
 from fallowmere.transport.identity import Role
+from fallowmere.transport.leader_requests import LeaderAnswer
 from fallowmere.transport.revocation_requests import Revocation, send_revocations
 from fallowmere.transport.revocations import AUTHORITY_DELEGATE_NAME, encode_revocation_list
 
@@ -121,19 +123,34 @@ def restore_category_key(output_directory: Path, name: str) -> str:
     return f"If the category key has changed while {name} was revoked, it must get the key from another bank."
 
 
-def revoke_members(output_directory: Path, names: Sequence[str]) -> list[int]:
+def revoke_members(output_directory: Path, names: Sequence[str], min_time: float = 0.0) -> list[int]:
     """Record that all certificates of `names` are revoked, and return every revoked serial number."""
     with _update_authority(output_directory, names) as (authority, _):
         for name in names:
-            authority.revoke_member(name)
+            authority.revoke_member(name, min_time)
         return authority.list_revoked_serials()
 
 
-def publish_revocations(output_directory: Path, timeout_seconds: float) -> str:
+def publish_revocations(output_directory: Path, timeout_seconds: float, names: Sequence[str] = ()) -> str:
     """Send the authority's revocation list to the coordinators, and return the leader that recorded it.
 
     Restored coordinators take it as complete, and start.
+
+    Args:
+        names: Those just revoked. If this machine's clock is behind the leader's, they are revoked again up
+            to the leader's time, because a restored registry may lack a key that was certified meanwhile.
     """
+    answer = _send_revocation_list(output_directory, timeout_seconds)
+    if names and (leader_time := parsedate_to_datetime(answer.date).timestamp()) > time.time():
+        # A leader with a later time would have refused the delegate's certificate.
+        revoke_members(
+            output_directory, names, min(leader_time, time.time() + CLOCK_SKEW_ALLOWANCE.total_seconds())
+        )
+        answer = _send_revocation_list(output_directory, timeout_seconds)
+    return answer.name
+
+
+def _send_revocation_list(output_directory: Path, timeout_seconds: float) -> LeaderAnswer:
     with _update_authority(output_directory, ()) as (authority, _):
         serials = authority.list_revoked_serials()
     with TemporaryDirectory() as directory_name:
@@ -159,7 +176,9 @@ def _create_delegate(operator: NodeConfig, authority: Authority, bundle_director
     return msgspec.structs.replace(operator, name=name, bundle_directory=bundle_directory)
 
 
-async def _send_until_recorded(delegate: NodeConfig, serials: Sequence[int], timeout_seconds: float) -> str:
+async def _send_until_recorded(
+    delegate: NodeConfig, serials: Sequence[int], timeout_seconds: float
+) -> LeaderAnswer:
     urls = {coordinator.name: coordinator.url for coordinator in delegate.run.coordinators}
     failures = dict.fromkeys(urls, "no answer within the timeout")
     async with create_session(delegate.credentials, Role.COORDINATOR, delegate.proxy) as session:

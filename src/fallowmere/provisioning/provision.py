@@ -7,7 +7,6 @@ OUTPUT/bundles/<name>/   one for each coordinator, aggregator and bank, and `ope
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from itertools import dropwhile
 from pathlib import Path
 
 import msgspec
@@ -38,7 +37,6 @@ from fallowmere.provisioning.bundles import update_registry, write_bundles
 from fallowmere.provisioning.category_keys import (
     check_key_is_replaceable,
     discard_category_key,
-    list_bundled_fingerprints,
     list_departed_serials,
     read_key_fingerprint,
     return_to_category_key,
@@ -154,7 +152,7 @@ def provision(
         write_run_registry(authority_directory, registry := load_run_registry(output_directory))
         earlier_key = _find_earlier_key(registry, spec, origin)
         if not replaces_category_key:
-            _check_parent_key_is_known(output_directory, registry, spec, origin, earlier_key)
+            _check_parent_key_is_known(registry, spec, origin)
         update_registry(output_directory / BUNDLES_DIRECTORY_NAME, authority)
         new_names = [name for name in members if not authority.get_issuances(name) and name not in keys]
         keys |= _create_keys(output_directory, new_names)
@@ -224,32 +222,17 @@ def _find_earlier_key(registry: RunRegistry, spec: RunSpec, origin: RunOrigin) -
     return next((entry.key_fingerprint for entry in specs if not entry.is_key_declared), None)
 
 
-def _check_parent_key_is_known(
-    output_directory: Path, registry: RunRegistry, spec: RunSpec, origin: RunOrigin, assumed_key: int | None
-) -> None:
-    """Raise `InputError` if `assumed_key` could overwrite the only copies of the key that `spec` needs.
-
-    Its run may have been an edit that no bank installed. The parent then has the previous key.
-    """
+def _check_parent_key_is_known(registry: RunRegistry, spec: RunSpec, origin: RunOrigin) -> None:
+    """Raise `InputError` if `spec` is a new warm start whose parent may have one of several keys."""
     if spec.training.warm_start is None or origin.parent_digest or spec.is_key_declared:
         return
-    specs = [run.spec for run in registry.runs if run.spec.key_fingerprint and not run.spec.is_key_declared]
-    specs = list(dropwhile(lambda entry: entry.key_fingerprint != assumed_key, specs))
-    previous = next((entry for entry in specs if entry.key_fingerprint != assumed_key), None)
-    # An earlier warm start has answered the question.
-    is_confirmed = any(entry.training.warm_start for entry in specs if entry.key_fingerprint == assumed_key)
-    if previous is None or is_confirmed or registry.find_run(spec.id):
-        return
-    bundles_directory = output_directory / BUNDLES_DIRECTORY_NAME
-    bundled_keys = list_bundled_fingerprints(bundles_directory)
-    if assumed_key in bundled_keys and previous.key_fingerprint not in bundled_keys:
+    specs = (run.spec for run in registry.runs if not run.spec.is_key_declared)
+    fingerprints = sorted({entry.key_fingerprint for entry in specs if entry.key_fingerprint is not None})
+    if len(fingerprints) > 1 and not registry.find_run(spec.id):
         raise InputError(
-            f"warm_start {spec.training.warm_start} is not on this machine, so its category key is unknown. "
-            f"The bundles have the new key {assumed_key:08x}, which would overwrite "
-            f"{previous.key_fingerprint:08x} at the banks. Copy the file to that path and repeat this "
-            f"command. Or, if the model is from run {previous.id}, first provision that run's settings "
-            f"again; if it is from a later run, delete {bundles_directory}/*/category*.key, which the banks "
-            "have then"
+            f"warm_start {spec.training.warm_start} cannot be read on this machine, so its category key is "
+            f"unknown: the earlier runs have the keys {', '.join(f'{item:08x}' for item in fingerprints)}. "
+            "Copy the file to that path and repeat this command"
         )
 
 

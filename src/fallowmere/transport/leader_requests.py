@@ -17,10 +17,11 @@ REQUEST_TIMEOUT = aiohttp.ClientTimeout(connect=5.0, sock_read=20.0)
 
 
 class LeaderAnswer(NamedTuple):
-    """The `body` with which the coordinator `name` has answered."""
+    """The `body` with which the coordinator `name` has answered, and its `Date` header."""
 
     name: str
     body: bytes
+    date: str
 
 
 async def post_to_leader(
@@ -42,7 +43,7 @@ async def post_to_leader(
             try:
                 async with session.post(urls[name], data=body, timeout=REQUEST_TIMEOUT) as response:
                     await raise_for_refusal(response)
-                    return LeaderAnswer(name, await response.read())
+                    return LeaderAnswer(name, await response.read(), response.headers["Date"])
             except (RefusalError, *CONNECTION_ERRORS) as error:
                 if isinstance(error, RefusalError) and is_final(error):
                     raise
