@@ -22,7 +22,10 @@ was ahead, or the restored one's behind, the banks kept the lost version. No rul
 same as one that holds the live catalog and meets an aggregator that was not restarted. Only a leader knows that it is live. A bank that keeps its catalog against one of a forked
 history therefore returns it, with its signature, on the path of lost revocations. The leader stores a higher revision. A replay changes nothing, and no bank can forge a revision.
 
-**Limits.** That needs the certificate of the lost catalog's signer to be valid. `status` names no lost finished runs or versions.
+**Limits.** That needs the certificate of the lost catalog's signer to be valid.
+
+**`status` named no lost finished runs or versions,** because no restored server knows of them. A bank now also returns its catalog when one of another history lacks a result that it lists. The leader compares it with the log,
+and stores what is lost (`runs/losses.py`, `tests/runs/test_losses.py`). A bank that was away during a reboot may send one catalog of a few kB for nothing. Results that no catalog lists any more stay unnamed.
 
 **Cost.** One write and one catalog for each bank after a reboot of a majority; up to 140 bytes in the catalog.
 

@@ -35,7 +35,7 @@ EVIDENCE_EVENTS = frozenset(
         ),
         *("payload_computed", "upload_started", "outcome_received", "bytes_sent", "meter_recovered"),
         *("upload_accepted", "term_started", "grants_issued", "attempt_aborted", "masks_released"),
-        *("round_merged", "round_committed"),
+        *("round_merged", "round_committed", "version_promoted"),
     }
 )
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")

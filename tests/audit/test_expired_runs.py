@@ -34,3 +34,16 @@ def test_expired_run_whose_initial_state_another_run_retains_is_no_loss(tmp_path
     settings = mock.Mock(may_delete_finished_runs=True, list_retained_rounds=lambda _: [0, 1, 2])
     check_blobs(chain, {"a": tmp_path}, settings, None, findings)
     findings.add_absence.assert_not_called()
+
+
+@pytest.mark.parametrize("may_have_expired", [False, True])
+def test_lost_model_of_an_earlier_version_is_a_loss(tmp_path, may_have_expired):
+    (tmp_path / "blobs").mkdir()
+    (tmp_path / "blobs" / (state := compute_digest(b"state"))).write_bytes(b"state")
+    records = [None]
+    for model in (None, "lost", None, state):
+        records.append(create_record(records[-1], 1, state, state, model=model))
+    chain, findings = Chain(records[1:], {"a": 4}, True, lambda: False), mock.MagicMock()
+    settings = mock.Mock(may_delete_finished_runs=may_have_expired, list_retained_rounds=lambda _: [3])
+    check_blobs(chain, {"a": tmp_path}, settings, None, findings)
+    assert "blob lost of round 1" in findings.add_absence.call_args.args[0]

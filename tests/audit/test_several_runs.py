@@ -277,3 +277,24 @@ def test_mask_sums_of_other_payloads(service, directory):
     change_record(directory, run, 2, mask_sums=compute_digest(blob))
     (violation,) = list_violations(directory, run)
     assert "round 2 has the masks of other payloads than those that it names" in violation
+
+
+def test_promotion_is_checked_against_the_metrics_of_its_run(service, directory):
+    disable_replay(directory)
+    run, events = service.runs["child"], load_events(directory / REPLICA)
+    first = events[find_index(events, "version_promoted", run=service.runs["first"])]
+    head = get_record(directory, run, -1)
+    promotion = first | {"run": run, "round": head.round, "model": head.model, "version": 2}
+
+    def audit_promotion(replaced_model, gain):
+        others = [event for event in events if (event["event"], event.get("run")) != (first["event"], run)]
+        store_events(
+            directory / REPLICA / "events.jsonl", [*others, promotion | {"replaced_model": replaced_model}]
+        )
+        gains = {"baseline_gain": gain, "baseline_gain_low": gain - 0.1, "baseline_gain_high": gain + 0.1}
+        change_record(directory, run, head.round, metrics=head.metrics | gains)
+        return " ".join(list_violations(directory))
+
+    assert not audit_promotion(first["model"], -0.05)
+    assert "found it worse" in audit_promotion(first["model"], -0.2)
+    assert "not current when the run began" in audit_promotion("0" * 64, 0.2)

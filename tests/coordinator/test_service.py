@@ -188,6 +188,9 @@ async def test_banks_follow_restored_replicas_to_their_version_and_into_a_run_th
         deployment.start_servers()
 
         await deployment.wait_for_version(1)
+        await deployment.wait_for_service(lambda status: len(status.lost_results) == 2)
+        lost_results = (await deployment.call_service("list_runs")).lost_results
+        assert {(result.name, result.version) for result in lost_results} == {("default", 2), ("other", 1)}
         await deployment.call_service("control_run", "resume", run)
         assert await deployment.wait_for_end(run) == "finished"
         digest = (await deployment.get_run(run)).model_digest

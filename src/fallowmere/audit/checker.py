@@ -1,7 +1,7 @@
 """Runs all checks over the directory of a deployment.
 
     run.toml
-    coordinators/<name>/    commits.jsonl, blobs/, staged.bin, events.jsonl*
+    coordinators/<name>/    commits.jsonl, blobs/, staged.bin, mirror.sqlite, events.jsonl*
     aggregators/<name>/     events.jsonl*
     clients/<bank>/         events.jsonl*, payloads/, runs/<id>/payloads/
     faults/traffic.jsonl    optional

@@ -13,6 +13,9 @@ from fallowmere.protocol.records import CommitRecord
 from fallowmere.protocol.settings import is_final_round
 from fallowmere.runs.spec import find_committed_spec
 
+# 8324d74, whose records have an earlier format, expired runs without a write.
+_MIN_EXPIRY_FORMAT_VERSION = 6
+
 
 def check_commits(chain: Chain, leaders: LeaderEvidence, findings: Findings) -> None:
     """Check that every acknowledged commit is in the history."""
@@ -58,6 +61,22 @@ def is_finished_run(records: Sequence[CommitRecord], round_count: int | None) ->
     return any(is_final_round(count, head.round, head.metrics) for count in (None, round_count))
 
 
+def _may_have_expired(
+    chain: Chain, replica_directories: Mapping[str, Path], settings: SettingsHistory, round_count: int | None
+) -> bool:
+    """Return whether a write has expired the run, or the settings allow it and the mirrors cannot tell."""
+    head = chain.records[-1]
+    expiries = [
+        rounds for rounds in map(read_expired_rounds, replica_directories.values()) if rounds is not None
+    ]
+    if any(rounds.get(head.run_id) == head.round for rounds in expiries):
+        return True
+    is_known = (
+        2 * len(expiries) > len(replica_directories) and head.format_version >= _MIN_EXPIRY_FORMAT_VERSION
+    )
+    return not is_known and settings.may_delete_finished_runs and is_finished_run(chain.records, round_count)
+
+
 def check_blobs(
     chain: Chain,
     replica_directories: Mapping[str, Path],
@@ -65,33 +84,35 @@ def check_blobs(
     round_count: int | None,
     findings: Findings,
 ) -> None:
-    """Hash every copy of the blobs that were retained, and of the states that are kept for good.
+    """Hash every copy of the blobs that were retained, and of the states and models that are kept for good.
 
     A minority of copies may be missing after a fault, until it is repaired. That is a violation only if no
     copy is left, or if a majority has logged the latest round without having its blobs.
     """
     head_round = len(chain.records) - 1
     rounds_by_blob, retained_rounds = {}, set(settings.list_retained_rounds(head_round))
-    permanent_blobs = {record.state for record in chain.records if record.is_state_permanent}
+    models = {record.model: record.round for record in chain.records if record.model}
+    permanent_blobs = {*models, *(record.state for record in chain.records if record.is_state_permanent)}
     for record in chain.records:
         if record.round in retained_rounds:
             rounds_by_blob.update(dict.fromkeys(record.blobs, record.round))
         elif record.is_state_permanent or not chain.records[record.round + 1].is_snapshot:
             rounds_by_blob[record.state] = record.round
-    is_expired = bool(chain.records) and any(
-        read_expired_rounds(directory).get(chain.records[-1].run_id) == head_round
-        for directory in replica_directories.values()
-    )
-    # 8324d74 expired runs without a write.
-    if is_expired or (settings.may_delete_finished_runs and is_finished_run(chain.records, round_count)):
-        # A run that is kept may have the same early states.
-        states = {record.state for record in (chain.records[0], *chain.records[-2:-1])}
-        paths = (
-            item / BLOB_DIRECTORY_NAME / state for item in replica_directories.values() for state in states
-        )
-        if not all(path.exists() for path in paths):
+    rounds_by_blob |= models
+    lacking_names = {
+        digest: [
+            name
+            for name, directory in replica_directories.items()
+            if read_verified(directory / BLOB_DIRECTORY_NAME, digest) is None
+        ]
+        for digest in rounds_by_blob
+    }
+    # The expiry precedes the deletion, so it is read later.
+    if any(lacking_names.values()) and _may_have_expired(chain, replica_directories, settings, round_count):
+        kept_rounds = models | dict.fromkeys(chain.records[-1].blobs, head_round)
+        if any(names for digest, names in lacking_names.items() if digest not in kept_rounds):
             findings.add_gap("the states of a finished run, which retention.finished_runs may have deleted")
-            rounds_by_blob = dict.fromkeys(chain.records[-1].blobs, head_round)
+            rounds_by_blob = kept_rounds
     has_all_directories = all(
         (directory / BLOB_DIRECTORY_NAME).is_dir() for directory in replica_directories.values()
     )
@@ -99,11 +120,7 @@ def check_blobs(
         (directory / STAGED_FILE_NAME).exists() for directory in replica_directories.values()
     )
     for digest, round_number in rounds_by_blob.items():
-        lacking = [
-            name
-            for name, directory in replica_directories.items()
-            if read_verified(directory / BLOB_DIRECTORY_NAME, digest) is None
-        ]
+        lacking = lacking_names[digest]
         copy_count = len(replica_directories) - len(lacking)
         findings.checked["blob copies"] += copy_count
         current_count = sum(chain.lengths[name] > head_round for name in lacking)

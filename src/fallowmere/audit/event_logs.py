@@ -183,6 +183,15 @@ class MasksReleased(_Event, tag="masks_released"):
     bank_count: int
 
 
+class VersionPromoted(_Event, tag="version_promoted"):
+    """The commit of `round` made `version` with the blob `model` current in place of `replaced_model`."""
+
+    round: int
+    version: int
+    model: str
+    replaced_model: str | None
+
+
 Event = (
     ProcessStarted
     | SettingsLoaded
@@ -206,6 +215,7 @@ Event = (
     | RoundMerged
     | RoundCommitted
     | MasksReleased
+    | VersionPromoted
 )
 # An event after the `clock_id` of its process, which is None if the log has lost that process's start.
 ClockedEvent = tuple[str | None, Event]

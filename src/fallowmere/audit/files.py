@@ -43,8 +43,8 @@ def read_payload(bank_directory: Path, run: str, digest: str) -> bytes | None:
     return next(filter(None, copies), None)
 
 
-def read_expired_rounds(state_directory: Path) -> dict[str, int]:
-    """Return the last round of each stream whose states a replicated write lets this replica delete."""
+def read_expired_rounds(state_directory: Path) -> dict[str, int] | None:
+    """Return the last round of each stream whose states this replica may delete, or None without a mirror."""
     rounds: dict[str, int] = {}
     # `immutable` takes no lock and creates no file. A replica checkpoints each transaction.
     uri = f"{(state_directory / MIRROR_FILE_NAME).absolute().as_uri()}?mode=ro&immutable=1"
@@ -53,7 +53,8 @@ def read_expired_rounds(state_directory: Path) -> dict[str, int]:
             "SELECT value FROM entries WHERE key GLOB 'data/expiry/streams/*'"
         ):
             rounds |= msgspec.json.decode(value, type=dict[str, int])
-    return rounds
+        return rounds
+    return None
 
 
 def _read_file(path: Path) -> bytes | None:

@@ -10,6 +10,7 @@ from fallowmere.audit.event_logs import (
     NodeLog,
     RoundCommitted,
     RoundMerged,
+    VersionPromoted,
 )
 from fallowmere.protocol.records import CommitRecord
 
@@ -29,6 +30,7 @@ class LeaderEvidence:
     commits: list[RoundCommitted] = field(default_factory=list)
     aborts: list[AttemptAborted] = field(default_factory=list)
     releases: list[MasksReleased] = field(default_factory=list)
+    promotions: list[VersionPromoted] = field(default_factory=list)
     grant_attempts: dict[tuple[int, int], int] = field(default_factory=dict)
     arithmetics: dict[int, set[str]] = field(default_factory=dict)
     commit_times: dict[int, float] = field(default_factory=dict)
@@ -63,6 +65,8 @@ def collect_leader_evidence(logs: Iterable[NodeLog]) -> LeaderEvidence:
                     evidence.aborts.append(event)
                 case MasksReleased():
                     evidence.releases.append(event)
+                case VersionPromoted():
+                    evidence.promotions.append(event)
                 case GrantsIssued():
                     evidence.grant_attempts[event.round, event.sequence] = event.attempt
     if len(clock_ids) == 1:

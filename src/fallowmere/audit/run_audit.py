@@ -13,6 +13,7 @@ from fallowmere.audit.contributions import ContributionChecker
 from fallowmere.audit.evidence import NodeEvidence
 from fallowmere.audit.leaders import LeaderEvidence, collect_leader_evidence
 from fallowmere.audit.migration import get_expected_job
+from fallowmere.audit.promotions import check_promotions
 from fallowmere.audit.reads import ReadChecker
 from fallowmere.audit.receipts import ReceiptChecker
 from fallowmere.audit.releases import check_releases
@@ -120,6 +121,7 @@ class RunAudit:
             findings[Promise.AT_MOST_ONCE],
             findings[Promise.QUORUM],
         )
+        check_promotions(records, leaders.promotions, findings[Promise.AT_MOST_ONCE])
         self._check_banks(leaders)
         self._replay_rounds(leaders)
 

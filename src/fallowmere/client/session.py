@@ -242,6 +242,7 @@ class Session:
             # Only a leader knows which of two forks is live. It then raises its revision.
             proofs += [self.signed_catalog] * held.has_forked(received)
         else:
+            proofs += [self.signed_catalog] * bool(held and received.may_have_lost_results(held))
             self.catalog, self.signed_catalog = received, signed_catalog
         if channel is not self._informed_channel:
             self._informed_channel, self._returned_proofs = channel, set()

@@ -188,14 +188,13 @@ async def handle_revocations_request(recovery: RevocationRecovery, request: web.
 
 
 async def _supersede_catalog(election: Election, proof: bytes) -> None:
-    """Raise the revision above that of `proof`, which a bank may have kept from a lost history."""
+    """Take in the catalog `proof`, which a bank may have kept from a lost history."""
     credentials = election.node.credentials
     encoded = read_signed_catalog(proof, load_certificate(credentials.ca_path), credentials.revocations)
     if (service := election.service) is None:
         raise LeadershipLostError("this coordinator is no longer the leader")
     if encoded:
-        revision = decode_catalog(encoded).revision
-        await service.store.update_state(lambda state: state.supersede_revision(revision))
+        await service.receive_catalog(decode_catalog(encoded))
 
 
 def _decode_serials(body: bytearray, sender_role: Role, credentials: Credentials) -> frozenset[int]:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fallowmere.coordinator.run_factory import RunFactory
 from fallowmere.coordinator.service import RunService
 from fallowmere.errors import InputError
+from fallowmere.runs.losses import list_recent_losses
 from fallowmere.runs.model_changes import change_model
 from fallowmere.runs.requests import (
     ConfirmModelChange,
@@ -74,6 +75,7 @@ def describe_service(service: RunService) -> ServiceStatus:
         models=tuple(series for _, series in sorted(state.models.items())),
         progress=progress,
         load_delays=dict(service.load_delays),
+        lost_results=list_recent_losses(state, time.time()),
     )
 
 

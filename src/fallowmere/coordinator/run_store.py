@@ -11,13 +11,14 @@ from fallowmere.concurrency import Signal
 from fallowmere.events import log_event
 from fallowmere.replication.leadership import Leadership
 from fallowmere.replication.replica import Replica
-from fallowmere.runs.entries import RunEntry, ScheduleEntry
+from fallowmere.runs.entries import LostResult, RunEntry, ScheduleEntry
 from fallowmere.runs.state import ServiceState, complete_change, list_versions_without_spec
 from fallowmere.runs.versions import ModelSeries
 
 _PREFIX = "service/"
 _REVISION_KEY = _PREFIX + "revision"
 _HISTORIES_KEY = _PREFIX + "histories"
+_LOSSES_KEY = _PREFIX + "losses"
 _TABLES = ("runs", "schedules", "models", "specs")
 
 _Result = TypeVar("_Result")
@@ -42,6 +43,7 @@ def decode_state(values: Mapping[str, bytes]) -> ServiceState:
             name: msgspec.json.decode(value, type=ModelSeries) for name, value in read_table("models").items()
         },
         specs={digest: value.decode() for digest, value in read_table("specs").items()},
+        lost_results=msgspec.json.decode(values.get(_LOSSES_KEY, b"[]"), type=tuple[LostResult, ...]),
     )
 
 
@@ -50,6 +52,8 @@ def encode_changes(previous: ServiceState, state: ServiceState) -> tuple[dict[st
     puts = {_REVISION_KEY: b"%d" % state.revision} if state.revision != previous.revision else {}
     if state.histories != previous.histories:
         puts[_HISTORIES_KEY] = " ".join(state.histories).encode()
+    if state.lost_results != previous.lost_results:
+        puts[_LOSSES_KEY] = msgspec.json.encode(state.lost_results)
     deletes: list[str] = []
     for table in _TABLES:
         old_values: Mapping[str, Any] = getattr(previous, table)
@@ -144,3 +148,13 @@ def _log_changes(previous: ServiceState, state: ServiceState) -> None:
     for name, series in state.models.items():
         if name not in previous.models or previous.models[name].current_number != series.current_number:
             log_event("current_version_changed", name=name, version=series.current_number)
+            version, replaced = state.find_current_version(name), previous.find_current_version(name)
+            if version and (not replaced or version.number == previous.models[name].next_number):
+                log_event(
+                    "version_promoted",
+                    run=version.run_id,
+                    round=version.round,
+                    version=version.number,
+                    model=version.model_digest,
+                    replaced_model=replaced and replaced.model_digest,
+                )

@@ -27,7 +27,7 @@ from fallowmere.protocol.settings import Policy
 from fallowmere.replication.leadership import Leadership, LeadershipLostError
 from fallowmere.replication.replica import DataLostError, Replica
 from fallowmere.runs.budgets import plan_budget
-from fallowmere.runs.catalog import encode_catalog
+from fallowmere.runs.catalog import Catalog, encode_catalog
 from fallowmere.runs.entries import RunEntry
 from fallowmere.runs.lifecycle import (
     control_run,
@@ -38,6 +38,7 @@ from fallowmere.runs.lifecycle import (
     select_next_run,
     start_run,
 )
+from fallowmere.runs.losses import record_losses
 from fallowmere.runs.schedules import PeriodTimers, submit_period
 from fallowmere.runs.state import ServiceState, create_catalog
 from fallowmere.runs.status import RunEvent, RunStatus
@@ -156,7 +157,7 @@ class RunService:
         control_run(self.store.state, run, event, None, 0.0)
         is_stop = event in (RunEvent.PAUSE, RunEvent.CANCEL)
         if is_stop and self.runner is not None:
-            # A cancelled run never completes its seal, so a merge that does not return cannot hold it up.
+            # A cancelled run never completes its seal, so it does not wait for a merge at all.
             wait_for_run = (
                 self.runner.wait_for_merge if event is RunEvent.PAUSE else self.runner.wait_for_commit
             )
@@ -166,6 +167,15 @@ class RunService:
         if is_stop:
             self._stop_run(run)
         await run_to_completion(self._store_event(run, event))
+
+    async def receive_catalog(self, catalog: Catalog) -> None:
+        """Supersede `catalog`, which a bank has returned, and record what a restore has lost of it."""
+
+        def apply_catalog(state: ServiceState) -> ServiceState:
+            rounds = {stream: self._replica.get_head_round(stream) for stream in self._replica.list_streams()}
+            return record_losses(state.supersede_revision(catalog.revision), catalog, rounds, time.time())
+
+        await self.store.update_state(apply_catalog)
 
     async def has_begun(self, run: str) -> bool:
         """Return whether the log has a round of `run`, which the store may no longer list."""

@@ -27,7 +27,7 @@ def list_service_tables(status: ServiceStatus, max_count: int | None = None) -> 
 
 
 def list_run_tables(status: ServiceStatus, max_count: int | None = None) -> list[Table]:
-    """Return the runs and the schedules. `max_count` limits the ended runs, and hides ended schedules."""
+    """Return runs, schedules and losses. `max_count` limits the ended runs, and hides ended schedules."""
     latest_ids = [run.id for run in status.runs if run.status.has_ended][-(max_count or 0) :]
     runs = [run for run in status.runs if not run.status.has_ended or run.id in latest_ids]
     schedules = [entry for entry in status.schedules if not (max_count and entry.status.has_ended)]
@@ -41,6 +41,11 @@ def list_run_tables(status: ServiceStatus, max_count: int | None = None) -> list
             "Schedules",
             ("schedule", "name", "status", "every", "next run", "skipped periods"),
             [_create_schedule_row(schedule) for schedule in schedules],
+        ),
+        Table(
+            "Lost in a restore",
+            ("run lost in a restore", "name", "lost version", "reported"),
+            [(item.run, item.name, item.version, format_time(item.time)) for item in status.lost_results],
         ),
     ]
 

@@ -94,6 +94,24 @@ class Catalog(Struct, frozen=True, kw_only=True):
         """Return the entry whose id is `run`, if it is listed."""
         return next((entry for entry in self.runs if entry.id == run), None)
 
+    def list_results(self) -> dict[tuple[str, int], tuple[str, str, int | None]]:
+        """Return the run, the name and any listed version of each final or versioned stream and round."""
+        results: dict[tuple[str, int], tuple[str, str, int | None]] = {
+            (run.stream, run.last_round): (run.id, run.name, None)
+            for run in self.runs
+            if run.status is RunStatus.FINISHED and run.last_round is not None
+        }
+        for model in self.models:
+            results |= {
+                (item.stream, item.round): (item.run, model.name, item.number) for item in model.versions
+            }
+        return results
+
+    def may_have_lost_results(self, earlier: "Catalog") -> bool:
+        """Return whether `earlier` is of another history, and has a result that this one does not list."""
+        is_same_history = self.histories[-1:] == earlier.histories[-1:]
+        return not (is_same_history or earlier.list_results().keys() <= self.list_results().keys())
+
     def list_blobs(self) -> frozenset[str]:
         """Return the digests of the spec texts and the models that a bank may download."""
         versions = (version for model in self.models for version in model.versions)

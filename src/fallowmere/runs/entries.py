@@ -94,3 +94,12 @@ class ScheduleEntry(Struct, frozen=True, kw_only=True):
     last_run: RunId | None = None
     end_sequence: int = 0
     unconfirmed_digest: Digest | None = None
+
+
+class LostResult(Struct, frozen=True):
+    """The last round of `run`, or its `version` of the model `name`. A leader found it lost at `time`."""
+
+    run: RunId
+    name: RunName
+    version: int | None
+    time: float

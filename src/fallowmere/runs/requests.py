@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from fallowmere.runs.entries import ParentChoice, PeriodSeconds, RunEntry, ScheduleEntry
+from fallowmere.runs.entries import LostResult, ParentChoice, PeriodSeconds, RunEntry, ScheduleEntry
 from fallowmere.runs.spec import MAX_SPEC_BYTES, Digest, RunId, RunName, RunSpec
 from fallowmere.runs.versions import ModelSeries, UnconfirmedChange
 
@@ -113,6 +113,7 @@ class ServiceStatus(Struct, frozen=True, kw_only=True):
     Attributes:
         progress: By run id, for the running runs.
         load_delays: By run id, why the leader cannot load a running run at present.
+        lost_results: What a recent restore has lost, as far as the banks' catalogs list it.
         spec: Only in the answer to `ShowRun`.
     """
 
@@ -121,4 +122,5 @@ class ServiceStatus(Struct, frozen=True, kw_only=True):
     models: tuple[ModelSeries, ...] = ()
     progress: dict[str, RunProgress] = {}
     load_delays: dict[str, str] = {}
+    lost_results: tuple[LostResult, ...] = ()
     spec: RunSpec | None = None

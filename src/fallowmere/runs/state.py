@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fallowmere.errors import InputError
 from fallowmere.runs.catalog import Catalog, CatalogModel, CatalogRun, CatalogVersion
-from fallowmere.runs.entries import RunEntry, ScheduleEntry
+from fallowmere.runs.entries import LostResult, RunEntry, ScheduleEntry
 from fallowmere.runs.spec import RunSpec, compute_spec_digest, decode_spec
 from fallowmere.runs.versions import ModelSeries, ModelVersion
 
@@ -36,6 +36,7 @@ class ServiceState(Struct, frozen=True, kw_only=True):
         schedules: By id, in the same order.
         models: By name.
         specs: The JSON text of each spec that a run, a schedule or the catalog names, by digest.
+        lost_results: Those that banks have reported after restores, oldest first.
     """
 
     revision: int = 0
@@ -44,6 +45,7 @@ class ServiceState(Struct, frozen=True, kw_only=True):
     schedules: dict[str, ScheduleEntry] = {}
     models: dict[str, ModelSeries] = {}
     specs: dict[str, str] = {}
+    lost_results: tuple[LostResult, ...] = ()
 
     def get_run(self, run_id: str) -> RunEntry:
         """Return the run `run_id`, or raise `UnknownIdError`."""
