@@ -3,6 +3,7 @@
     python -m benchmarks.protocol_simulation --schedules 10000
     python -m benchmarks.protocol_simulation --planted-bugs
 
+Each schedule's result goes to stderr as a line of JSON, and a summary to stdout.
 The exit status is 1 if a schedule has a violation, or if a planted bug goes unnoticed.
 """
 
@@ -28,6 +29,7 @@ def run_schedules(profile: str, seeds: range) -> bool:
         coverage.update(result.history.coverage)
         virtual_seconds += result.virtual_seconds
         round_count += len(result.history.commits) - 1
+        click.echo(json.dumps({"seed": seed, "violations": result.violations}), err=True)
         if result.violations:
             violations[seed] = result.violations
     summary = {

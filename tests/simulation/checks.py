@@ -128,7 +128,7 @@ def check_no_empty_round(history, policy):
     """A round has a sum, unless its layout is too small for a new cohort or its seal cannot be completed.
 
     A seal is void after an operator's change, if a replica had yet to announce its key, or with an old disk
-    at one replica and a new history id. The id alone is the product's claim.
+    at one replica and a new history id. The id alone is the product's claim. A backup may lack a seal.
     """
     announced_names = set()
     for (_, parent), (time, record) in pairwise(history.commits):
@@ -142,8 +142,17 @@ def check_no_empty_round(history, policy):
             is_recovered or changes or keyless_names - announced_names
         )
         has_small_layout = "cohort" in changes and parent.layout != record.layout
-        if not (record.contributions or has_void_seal or has_small_layout):
+        is_restored = (record.run_id, record.round) in history.recovered_rounds and any(
+            restore_time < time for restore_time in history.backup_restore_times
+        )
+        if not (record.contributions or has_void_seal or has_small_layout or is_restored):
             yield f"round {record.round} has no sum"
+
+
+def check_secrets(history, policy):
+    for time, record in history.commits:
+        if time > history.discarded_secrets.get(record.run_id, time):
+            yield f"round {record.round} follows the deletion of the run's secret"
 
 
 def check_stops(history, policy):
@@ -188,6 +197,7 @@ PROMISES = {
     "isolation": check_isolation,
     "one_sum": check_one_sum,
     "verification": check_verification,
+    "secrets": check_secrets,
     "stops": check_stops,
     "attempts": check_attempts,
     "availability": check_no_empty_round,

@@ -123,7 +123,8 @@ class _UnsignedIndex:
 class _ObservedLeadership:
     """Adds to the history what the replicas have confirmed as durable."""
 
-    def __init__(self, leadership, history):
+    def __init__(self, leadership, history, after_first_commit):
+        self._after_first_commit = after_first_commit
         self._leadership = leadership
         self._history = history
 
@@ -150,6 +151,9 @@ class _ObservedLeadership:
             if get_run_prefix(stream) + "seal" in puts
         }
         replicas = await self._leadership.write(puts, deletes)
+        for stream in self._leadership.list_streams():
+            if (key := get_run_prefix(stream) + "secret") in deletes and key not in puts:
+                self._history.discarded_secrets.setdefault(stream, get_loop_time())
         self._add_entries(puts, deletes)
         return replicas
 
@@ -157,6 +161,8 @@ class _ObservedLeadership:
         commit = await self._leadership.commit_round(record, blobs, puts, deletes)
         self._history.add_commit(commit.record)
         self._add_entries(puts, deletes)
+        if record.round == 0:
+            await self._after_first_commit()
         return commit
 
     def _add_entries(self, values, deletes=()):
@@ -196,7 +202,11 @@ async def run_coordinator(world, replica):
     world.network.listen("link", handle_link)
     holders = start_holder(world, name, replica)
     while True:
-        leadership = _ObservedLeadership(await replica.wait_for_leadership(), world.history)
+        leadership = _ObservedLeadership(
+            await replica.wait_for_leadership(),
+            world.history,
+            partial(world.faults.inject_after_first_commit, name),
+        )
         try:
             # An earlier leader may have died before it knew of its last commit.
             for stream in leadership.list_streams():

@@ -48,6 +48,9 @@ class FaultInjector:
             await asyncio.sleep(self._scenario.merge_seconds)
         return False
 
+    async def inject_after_first_commit(self, coordinator):
+        """A run's round 0 is in the log, and the store of `coordinator` does not know that yet."""
+
     def inject_after_upload(self, bank):
         """Possibly make `bank` forget the payload that it has just sent."""
         if "restore_client" in self._scenario.fault_kinds and self.draw_event(
@@ -154,9 +157,9 @@ class FaultInjector:
             await runner.revoke_certificates([get_serial(name)])
             self._world.history.revocation_times.setdefault(name, get_loop_time())
 
-    def pause_run(self):
+    def pause_run(self, run=None):
         """Pause a run, sometimes for longer than the ledger keeps its entries."""
-        run, policy = self._rng.choice(list(self._scenario.runs)), self._scenario.policy
+        run, policy = run or self._rng.choice(list(self._scenario.runs)), self._scenario.policy
         self._request_event(run, RunEvent.PAUSE)
         seconds = self._rng.choice(
             (self._draw_outage(), policy.get_grant_lifetime(0) + policy.window_seconds + 2)
@@ -164,8 +167,8 @@ class FaultInjector:
         self.resumed_at = max(self.resumed_at, get_loop_time() + seconds)
         self._schedule_call(seconds, self._request_event, run, RunEvent.RESUME)
 
-    def cancel_run(self):
-        self._request_event(self._rng.choice(list(self._scenario.runs)), RunEvent.CANCEL)
+    def cancel_run(self, run=None):
+        self._request_event(run or self._rng.choice(list(self._scenario.runs)), RunEvent.CANCEL)
 
     def _request_event(self, run, event):
         if self._world.operator.requests.get(run) is not RunEvent.CANCEL:

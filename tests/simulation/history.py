@@ -102,6 +102,8 @@ class History:
         change_times: When the operator first made each kind of change that can void a seal or a layout.
         unpinned_banks: The honest banks whose keys the coordinators have refused for a while.
         replica_restore_times: When a replica's disk was replaced by an old copy.
+        backup_restore_times: When all replicas were restored from one backup.
+        discarded_secrets: When a leader deleted the secret of each stream, and stored no other.
         private_states: By bank and run.
         revocation_times: When the revocation of each member returned.
         restored_banks: The banks whose disk was wiped or rolled back.
@@ -121,6 +123,8 @@ class History:
     change_times: dict = field(default_factory=dict)
     unpinned_banks: set = field(default_factory=set)
     replica_restore_times: list = field(default_factory=list)
+    backup_restore_times: list = field(default_factory=list)
+    discarded_secrets: dict = field(default_factory=dict)
     stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)
     restored_banks: set = field(default_factory=set)

@@ -33,12 +33,17 @@ class Operator:
         while True:
             await asyncio.sleep(RETRY_SECONDS)
             for name, service in world.services.items():
-                for run, plan in world.scenario.runs.items():
-                    task = self._tasks.get((name, run))
-                    if (task is None or task.done()) and get_loop_time() >= plan.submit_seconds:
-                        self._begin_request(name, service, run)
+                for run in world.scenario.runs:
+                    self._begin_request(name, service, run)
+
+    def send_request(self, run):
+        for name, service in self._world.services.items():
+            self._begin_request(name, service, run)
 
     def _begin_request(self, name, service, run):
+        task = self._tasks.get((name, run))
+        if (task and not task.done()) or get_loop_time() < self._world.scenario.runs[run].submit_seconds:
+            return
         entry, event = service.store.state.runs.get(run), self.requests.get(run)
         if (
             entry is None

@@ -9,19 +9,24 @@ from msgspec.structs import replace
 from fallowmere.concurrency import get_loop_time
 from fallowmere.errors import InputError
 from fallowmere.protocol.records import compute_record_digest
+from fallowmere.protocol.settings import RetentionSettings
 from fallowmere.replication.leadership import LeadershipLostError
 from fallowmere.replication.reports import Phase
 from fallowmere.runs.model_changes import change_model
 from fallowmere.runs.requests import ConfirmModelChange, PromoteVersion, RollBackVersion
-from fallowmere.runs.status import RunEvent
+from fallowmere.runs.status import RunEvent, RunStatus
 from tests.simulation.operator_faults import OperatorFaultInjector
 
 # These are also injected at every phase of a round.
-PHASE_KINDS = ("extend_run", "cancel_run", "pause_run", "reboot_replicas", "restore_replicas")
+PHASE_KINDS = (
+    *("extend_run", "cancel_run", "pause_run", "reboot_replicas", "restore_replicas", "change_version"),
+    *("change_retention", "change_cohort", "revoke_member", "revoke_offline", "rekey_coordinator"),
+    "pause_at_takeover",
+)
 # What a restore sets back in the history. Banks keep their meters and their progress.
 _RESTORED_FIELDS = (
     *("commits", "entries", "acceptances", "releases", "reads", "uploads"),
-    *("stops", "revocation_times", "sealed_rounds", "quorums"),
+    *("stops", "revocation_times", "sealed_rounds", "quorums", "discarded_secrets"),
 )
 
 
@@ -49,8 +54,33 @@ class ServiceFaultInjector(OperatorFaultInjector):
         kinds = [kind for kind in PHASE_KINDS if kind in self._scenario.fault_kinds]
         if kinds and self.draw_event(self._scenario.step_fault_rate):
             self._world.history.coverage[f"{(kind := self._rng.choice(kinds))}_at:{phase}"] += 1
-            self._schedule_call(self._rng.uniform(0, 0.02), getattr(self, kind))
+            runs = self._list_runs_at(coordinator, round_number) if kind.endswith("_run") else ()
+            arguments = [self._rng.choice(runs)] if runs and kind != "extend_run" else []
+            self._schedule_call(self._rng.uniform(0, 0.02), getattr(self, kind), *arguments)
+            if self._rng.random() < 0.5:
+                self._world.history.coverage[f"failover_with:{kind}"] += 1
+                inject = self._rng.choice((self.crash_leader, self.pause_leader))
+                self._schedule_call(self._rng.uniform(0, 0.04), inject, coordinator)
         return await super().inject_at_failpoint(coordinator, phase, round_number)
+
+    async def inject_after_first_commit(self, coordinator):
+        if "pause_run" in self._scenario.fault_kinds and self.draw_event(5 * self._scenario.step_fault_rate):
+            for run in self._list_runs_at(coordinator, 0):
+                self._schedule_call(0, self.pause_run, run)
+            await asyncio.sleep(0.01)
+
+    def _list_runs_at(self, coordinator, round_number):
+        if (service := self._world.services.get(coordinator)) is None:
+            return []
+        rounds = {run: driver.machine.round for run, driver in service.runner.drivers.items()}
+        entries = service.store.state.runs.values()
+        running = (entry.id for entry in entries if entry.status is RunStatus.RUNNING)
+        return [run for run in running if rounds.get(run, 0) == round_number]
+
+    def _request_event(self, run, event):
+        """The first attempt leaves at once, so that it arrives in the present phase."""
+        super()._request_event(run, event)
+        self._world.operator.send_request(run)
 
     async def inject_at_takeover(self, service):
         for run in sorted(self.lost_runs & service.store.state.runs.keys()):
@@ -58,10 +88,14 @@ class ServiceFaultInjector(OperatorFaultInjector):
                 await service.apply_event(run, RunEvent.CANCEL)
         await super().inject_at_takeover(service)
 
-    def cancel_run(self):
+    def cancel_run(self, run=None):
         """Rarely, so that enough runs finish for one to expire."""
         if self._rng.random() < 0.3:
-            super().cancel_run()
+            super().cancel_run(run)
+
+    def change_retention(self):
+        self._world.retention = RetentionSettings(finished_runs=self._rng.choice((None, 2, 2, 3)))
+        self.crash_leader()
 
     def extend_run(self):
         policy = self._world.policy
@@ -69,7 +103,6 @@ class ServiceFaultInjector(OperatorFaultInjector):
         self.crash_leader()
 
     def reboot_replicas(self):
-        self._world.history.replica_restore_times.append(get_loop_time())
         for name in self._world.coordinator_names:
             self._world.replicas.kill_replica(name, loses_power=True)
             self._schedule_call(self._rng.uniform(0.01, 1.0), self._world.replicas.start_replica, name)
@@ -110,7 +143,8 @@ class ServiceFaultInjector(OperatorFaultInjector):
         # The world's main loop holds this list.
         history.commits[:] = fields.pop("commits")
         vars(history).update(fields)
-        history.replica_restore_times.append(get_loop_time())
+        history.backup_restore_times.append(get_loop_time())
+        world.restored_rounds |= {record.run_id: record.round + 1 for _, record in history.commits}.items()
         history.restored_banks.update(self._scenario.honest_banks)
         history.coverage["restore"] += 1
         world.published_records.clear()

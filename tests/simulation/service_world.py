@@ -20,11 +20,7 @@ from tests.simulation.scenario import FIRST_RUN, RunPlan, draw_operator_scenario
 from tests.simulation.service_faults import PHASE_KINDS, ServiceFaultInjector
 from tests.simulation.world import World
 
-SERVICE_FAULT_KINDS = (
-    *PHASE_KINDS,
-    *("change_version", "crash_aggregator", "revoke_member", "revoke_offline"),
-    *("pause_at_takeover", "rekey_coordinator"),
-)
+SERVICE_FAULT_KINDS = (*PHASE_KINDS, "crash_aggregator", "outdate_pins")
 INTERIM_ROUND = 1
 POLL_SECONDS = 1.0
 _OPERATOR = "operator"
@@ -58,7 +54,7 @@ class _ServiceRunFactory(SimulatedRunFactory):
 
     def __init__(self, world, replica):
         super().__init__(world, replica)
-        self._node = SimpleNamespace(run=SimpleNamespace(retention=RetentionSettings(finished_runs=2)))
+        self._node = SimpleNamespace(run=SimpleNamespace(retention=world.retention))
 
     async def create_committer(self, spec, identity, epoch):
         committer = await super().create_committer(spec, identity, epoch)
@@ -81,12 +77,15 @@ class ServiceWorld(World):
     Attributes:
         violations: Those found before the end, as in a history that a restore abandons.
         lost_releases: The releases of those histories.
+        restored_rounds: The stream and number of each round that was open in a restored backup.
+        retention: That of the next leader.
     """
 
     def __init__(self, scenario, rng):
         super().__init__(scenario, rng)
         self.faults = ServiceFaultInjector(self)
         self.violations, self.lost_releases = {}, []
+        self.restored_rounds, self.retention = set(), RetentionSettings(finished_runs=2)
         self.unfinished_runs[_OPERATOR] = {_OPERATOR}
 
     def create_factory(self, replica):
@@ -101,7 +100,17 @@ class ServiceWorld(World):
         payload_sets = {release.payloads for release in (*self.lost_releases, *self.history.releases)}
         if any(first & second for first, second in combinations(payload_sets, 2)):
             self.violations["one_sum"] = "a payload was released in two different sums"
+        # A single replica's own backup looks like its disk.
+        for key in self.restored_rounds if self.scenario.replica_count > 1 else ():
+            if self._count_sums(*key) > 1:
+                self.violations["one_sum"] = f"round {key[1]} has a second sum after a restore"
         return dataclasses.replace(result, violations=self.violations | result.violations)
+
+    def _count_sums(self, stream, round_number):
+        releases = (*self.lost_releases, *self.history.releases)
+        return len(
+            {item.payloads for item in releases if (item.stream, item.round) == (stream, round_number)}
+        )
 
     async def _follow_runs(self):
         while True:

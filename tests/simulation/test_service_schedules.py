@@ -19,6 +19,22 @@ PLANTED_BUGS = {
             "[item for item in streams[:-2] if item not in self.expiries.final_rounds]",
         ),
     ),
+    "pause_in_round_zero_deletes_the_secret": (
+        "secrets",
+        ("pause_run",),
+        Mutation(
+            "fallowmere.coordinator.service:RunService._close_ended_streams",
+            "await self.store.read_settled_state()",
+            "self.store.state",
+        ),
+    ),
+    "restored_round_gets_a_second_sum": (
+        "one_sum",
+        ("restore_replicas",),
+        Mutation(
+            "fallowmere.coordinator.masking.store:apply_inheritance", "inheritance.is_restored", "False"
+        ),
+    ),
     "raised_count_is_ignored": (
         "extension",
         ("extend_run",),

@@ -29,6 +29,7 @@ from tests.simulation.operator_faults import OperatorFaultInjector
 from tests.simulation.replicas import run_replica_set
 from tests.simulation.run_requests import Operator
 from tests.simulation.scenario import (
+    FIRST_RUN,
     draw_aggregator_loss_scenario,
     draw_concurrent_scenario,
     draw_failover_scenario,
@@ -191,6 +192,8 @@ class World:
                 violations[name] = counterexample
         for run, plan in self.scenario.runs.items():
             history = self.history.select_run(run)
+            # The operator changes only the provisioned run's quorum.
+            history.quorums = history.quorums if run == FIRST_RUN else {}
             for name, check in {**checks.PROMISES, **extra_checks}.items():
                 if counterexample := next(check(history, plan.policy), None):
                     violations.setdefault(name, f"run {run}: {counterexample}")
