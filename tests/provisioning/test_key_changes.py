@@ -211,6 +211,18 @@ def test_warm_start_of_unknown_origin_is_refused_after_a_change_of_the_key(
         assert any(output.glob("bundles/*/category.key")) == (has_bundled_keys or parent_index == 1)
 
 
+@pytest.mark.parametrize("seeds", [(0, 0), (0, 1), (1, 2)])
+def test_restored_authority_keeps_the_category_key_of_the_bundles(output, tmp_path, seeds):
+    backup = shutil.copytree(output / "authority", tmp_path / "backup")
+    provision(create_run(training=TrainingSettings(seed=seeds[0])), output, replaces_category_key=True)
+    key = load_member(output, "bank-a").load_category_key()
+    shutil.rmtree(output / "authority")
+    shutil.copytree(backup, output / "authority")
+    provision(create_run(training=TrainingSettings(seed=seeds[1])), output)
+    assert load_member(output, "bank-a").load_category_key() == key
+    assert load_member(output, "operator").run.get_spec().key_fingerprint == key.fingerprint
+
+
 def test_readmitted_bank_gets_the_category_key_of_the_present_run(output):
     revoke_members(output, ["bank-b"])
     provision(create_run(training=TrainingSettings(seed=1)), output)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
+from contextlib import suppress
 from pathlib import Path
 
 from fallowmere.config import CATEGORY_KEY_FILE_NAME, RunConfig
@@ -62,6 +63,21 @@ def read_key_fingerprint(authority_directory: Path) -> int | None:
         return None
 
 
+def recover_key_fingerprint(authority_directory: Path, bundles_directory: Path, fingerprint: int) -> bool:
+    """Store the `fingerprint` of the bundles' run if they have that key, and a restored authority another.
+
+    Return whether that was so. An interrupted command leaves no key beside the fingerprint of another.
+    """
+    if read_key_fingerprint(authority_directory) in (None, fingerprint):
+        return False
+    for path in bundles_directory.glob(f"*/{CATEGORY_KEY_FILE_NAME}"):
+        with suppress(InputError):
+            if is_bundled := read_category_key(path).fingerprint == fingerprint:
+                _write_fingerprint(authority_directory, fingerprint)
+            return is_bundled
+    return False
+
+
 def return_to_category_key(authority_directory: Path, bundles_directory: Path, fingerprint: int) -> None:
     """Make the key `fingerprint` the present one, also if an interrupted command has partly set it aside.
 
@@ -72,6 +88,10 @@ def return_to_category_key(authority_directory: Path, bundles_directory: Path, f
     for path in (bundle / CATEGORY_KEY_FILE_NAME for bundle in bundles_directory.glob("*/")):
         if not path.exists() and (backup_path := get_backup_path(path, fingerprint)).exists():
             backup_path.replace(path)
+    _write_fingerprint(authority_directory, fingerprint)
+
+
+def _write_fingerprint(authority_directory: Path, fingerprint: int) -> None:
     write_atomically(authority_directory / FINGERPRINT_FILE_NAME, b"%08x\n" % fingerprint)
 
 
@@ -105,4 +125,4 @@ def supply_category_key(authority_directory: Path, key_paths: Sequence[Path], ex
         write_atomically(path, encode_category_key(key))
 
     list(executor.map(write_keys, missing_paths))
-    write_atomically(fingerprint_path, b"%08x\n" % key.fingerprint)
+    _write_fingerprint(authority_directory, key.fingerprint)

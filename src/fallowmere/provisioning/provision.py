@@ -24,6 +24,7 @@ from fallowmere.config import (
     RunConfig,
     get_credentials,
     load_node,
+    load_run,
 )
 from fallowmere.errors import InputError
 from fallowmere.provisioning.authority import (
@@ -39,6 +40,7 @@ from fallowmere.provisioning.category_keys import (
     discard_category_key,
     list_departed_serials,
     read_key_fingerprint,
+    recover_key_fingerprint,
     return_to_category_key,
     supply_category_key,
 )
@@ -149,7 +151,7 @@ def provision(
     authority_directory = output_directory / AUTHORITY_DIRECTORY_NAME
     with open_authority(authority_directory) as authority:
         # An import from an earlier release is stored before the key that it names can change.
-        write_run_registry(authority_directory, registry := load_run_registry(output_directory))
+        write_run_registry(authority_directory, registry := _recover_run_registry(output_directory))
         earlier_key = _find_earlier_key(registry, spec, origin)
         if not replaces_category_key:
             _check_parent_key_is_known(registry, spec, origin)
@@ -203,6 +205,19 @@ def provision(
         has_replaced_category_key=has_replaced_key,
         category_key_holders=tuple(sorted(holders)),
     )
+
+
+def _recover_run_registry(output_directory: Path) -> RunRegistry:
+    """Return `load_run_registry`, with a category key of the bundles that a restored authority lacks."""
+    registry = load_run_registry(output_directory)
+    run_path = get_bundle_directory(output_directory, OPERATOR_NAME) / RUN_FILE_NAME
+    if not run_path.exists() or (run := load_run(run_path)).provisioned is None:
+        return registry
+    directories = output_directory / AUTHORITY_DIRECTORY_NAME, output_directory / BUNDLES_DIRECTORY_NAME
+    fingerprint, spec = run.provisioned.key_fingerprint, run.get_spec()
+    is_restored = fingerprint and recover_key_fingerprint(*directories, int(fingerprint, 16))
+    stored = registry.find_run(spec.id)
+    return registry.add_run(replace(stored, spec=spec)) if is_restored and stored else registry
 
 
 def _find_earlier_key(registry: RunRegistry, spec: RunSpec, origin: RunOrigin) -> int | None:
