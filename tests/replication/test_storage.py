@@ -104,6 +104,14 @@ def test_transaction_of_the_mirror_fsyncs_its_log_and_then_its_database_once(tmp
         assert [Path(path).name for path in paths.split()] == ["mirror.sqlite-wal", "mirror.sqlite"]
 
 
+async def test_directory_among_the_blobs_is_no_blob(store, tmp_path):
+    (tmp_path / "blobs" / "lost+found").mkdir()
+    await store.open()
+    for digest in list(store.digests):
+        await store.read_blob(digest)
+    assert not store.digests
+
+
 def test_mirror_survives_a_restart(tmp_path):
     write_mirror(tmp_path)
     mirror = Mirror(tmp_path, COMMIT_RECORD_CODEC)

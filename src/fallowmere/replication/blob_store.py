@@ -64,8 +64,7 @@ class BlobStore:
     async def open(self) -> None:
         """Create the directory, and delete the temporary files that a crash left in it."""
         await self._disk.run_parallel(self._prepare_directory)
-        names = await self._disk.run_parallel(os.listdir, self._directory)
-        self.digests = set(names)
+        self.digests = await self._disk.run_parallel(self._list_files)
 
     async def refresh_digest(self, digest: str) -> None:
         """Add `digest` to `digests` if its file exists."""
@@ -123,6 +122,11 @@ class BlobStore:
             path.unlink()
         for directory in (self._directory, self._disk.directory, self._disk.directory.parent):
             sync_directory(directory)
+
+    def _list_files(self) -> set[str]:
+        """A file system of its own has the directory `lost+found` here."""
+        with os.scandir(self._directory) as entries:
+            return {entry.name for entry in entries if not entry.is_dir()}
 
     def _write_buffer(self, digest: str, content: memoryview) -> None:
         with closing(_BlobWriter(self._directory)) as writer:
