@@ -37,7 +37,7 @@ It needs no report of a bank. The revert stays, for stored runs and other causes
 | 14 other runs of those two kinds | At most 0.8 in both | Within 0.2% of each other |
 
 The private Newton steps did not diverge by themselves in these traces. They followed the overshoot: given logits that are three times too large, the intercepts take most frauds for missed ones, and the gradient vanishes.
-On six consortia of 8 generated banks the limit bound once, in one run.
+On six consortia of 8 generated banks the limit bound once, in one run. On the extracts of `real-typical-101` it binds now and then, and 80 steps give an expected AP of 0.2924, against 0.2927 and 0.2931 before.
 
 **What failed, too.** Holding the private intercepts at their prior in the first rounds also prevented both jumps. But with mostly false labels, the night rows then got 1.6 to 2.0 times their frauds instead of 1.1 to 1.2.
 

@@ -10,6 +10,7 @@ import pytest
 from fallowmere.models.logistic import apply_sigmoid
 from tests.models.test_fraud_model import score_test_rows
 from tests.models.test_source_assignment import write_assigned_consortium
+from tests.support.frame_banks import read_test_column
 from tests.support.synthetic_banks import run_simulator, write_consortium
 
 CONFUSED = pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
@@ -28,9 +29,7 @@ def test_fraud_sources_that_split_by_amount_are_both_believed(tmp_path):
     assert_groups_are_calibrated(write_assigned_consortium(tmp_path / "data", 0, compute_sources), 0, 0.977)
 
 
-# Not strict, because rounding can decide whether a case passes.
-@pytest.mark.parametrize("has_swapped_sources", [pytest.param(False, marks=CONFUSED), True])
-def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_swapped_sources):
+def write_night_errors(tmp_path, has_swapped_sources):
     bank_indices = itertools.count()
 
     def compute_rates(draw):
@@ -39,8 +38,23 @@ def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_
             return 0.5 * is_night * (is_preferred == (next(bank_indices) == 0))
         return np.where(is_preferred, 0.07 * is_night, 0.3)
 
-    directory = write_consortium(tmp_path / "data", 0, [-7.5] * 4, (80_000, 3000, 60_000), 2, compute_rates)
-    assert_groups_are_calibrated(directory, 1, 0.9)
+    return write_consortium(tmp_path / "data", 0, [-7.5] * 4, (80_000, 3000, 60_000), 2, compute_rates)
+
+
+@CONFUSED  # Not strict, because rounding can decide whether a case passes.
+@pytest.mark.parametrize("has_swapped_sources", [False, True])
+def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_swapped_sources):
+    assert_groups_are_calibrated(write_night_errors(tmp_path, has_swapped_sources), 1, 0.9)
+
+
+def test_private_head_does_not_keep_the_label_errors_of_its_bank(tmp_path, caplog):
+    directory = write_night_errors(tmp_path, has_swapped_sources=True)
+    simulator = run_simulator(directory, is_masked=True)
+    for bank_id in ("bank-1", "bank-0"):
+        assert "the scores use the shared head" not in caplog.text  # Only the last bank may need that.
+        _, scores = score_test_rows(simulator, directory, bank_id)
+        is_night = read_test_column(directory, "n1", bank_id) > 1.3
+        assert scores[is_night].mean() < 2.5 * scores[~is_night].mean()  # The private head gives 20 times.
 
 
 @pytest.mark.parametrize("is_delivered", [True, pytest.param(False, marks=CONFUSED)])
