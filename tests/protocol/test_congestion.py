@@ -97,3 +97,13 @@ def test_banks_of_a_lost_aggregator_move_to_both_others():
     orders = [rank_aggregators(f"bank-{index}", round_trips, {}) for index in range(300)]
     assert {(order[0], order[3]) for order in orders} == {("west", "overseas")}
     assert 120 < sum(order[1] == "east" for order in orders) < 180
+
+
+@pytest.mark.xfail(strict=True, reason="Every round would have to wait for its most distant bank.")
+def test_banks_that_are_a_little_later_get_an_equal_share_if_there_are_spare_banks():
+    near_banks, far_banks = "abcdefghijklmnopqr", "stuvwxyz"
+    script = start_round(near_banks + far_banks, cohort_size=10, quorum=6)
+    work_seconds = dict.fromkeys(near_banks, 0.5) | dict.fromkeys(far_banks, 0.7)
+    merged = "".join(banks for banks, _ in run_timed_rounds(script, work_seconds, 30))
+    far_share = sum(map(merged.count, far_banks)) / len(merged)
+    assert far_share >= 0.95 * len(far_banks) / len(work_seconds)
