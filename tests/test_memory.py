@@ -31,3 +31,22 @@ def test_frozen_cycle_is_collected_once_the_heap_has_grown(monkeypatch):
     finally:
         gc.callbacks.remove(limiter)
         gc.unfreeze()
+
+
+def test_frozen_cycle_is_collected_after_some_time_although_the_heap_has_few_new_blocks(monkeypatch):
+    monkeypatch.setattr(memory, "MAX_COLLECTION_SECONDS", 0.0)
+    gc.callbacks.append(limiter := memory.CollectionLimiter())
+    try:
+        reference = weakref.ref(cycle := Cycle())
+        gc.collect()
+        del cycle
+        gc.collect()
+        assert reference() is not None
+
+        monkeypatch.setattr(memory, "MAX_FROZEN_SECONDS", 0.0)
+        gc.collect()
+
+        assert reference() is None
+    finally:
+        gc.callbacks.remove(limiter)
+        gc.unfreeze()

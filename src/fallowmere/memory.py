@@ -21,17 +21,20 @@ MAX_CLIENT_HEAP_BLOCK_BYTES = 16 << 20
 MAX_COLLECTION_SECONDS = 0.01
 # The allocated blocks of about 8,000 connections, or 300 MB.
 MAX_FROZEN_GROWTH_BLOCKS = 4_000_000
+# An ended run leaves cycles with few blocks but large arrays.
+MAX_FROZEN_SECONDS = 600.0
 
 
 class CollectionLimiter:
     """A callback of `gc` that keeps full collections short, however many connections a server holds.
 
     A frozen object is still freed by its reference count, but not if it dies in a cycle. All objects are
-    therefore scanned again once the number of allocated blocks has grown enough (journal/handshakes.md).
+    therefore scanned again once the number of allocated blocks has grown enough (journal/handshakes.md),
+    and after `MAX_FROZEN_SECONDS`.
     """
 
     def __init__(self) -> None:
-        self._started_at = 0.0
+        self._started_at, self._thawed_at = 0.0, time.monotonic()
         self._max_block_count = sys.getallocatedblocks() + MAX_FROZEN_GROWTH_BLOCKS
         self._is_thawed = False
 
@@ -41,9 +44,10 @@ class CollectionLimiter:
             return
         if phase == "start":
             self._started_at = time.thread_time()
-            if sys.getallocatedblocks() > self._max_block_count:
+            is_overdue = time.monotonic() > self._thawed_at + MAX_FROZEN_SECONDS
+            if is_overdue or sys.getallocatedblocks() > self._max_block_count:
                 gc.unfreeze()
-                self._is_thawed = True
+                self._is_thawed, self._thawed_at = True, time.monotonic()
             return
         if self._is_thawed:
             self._max_block_count = sys.getallocatedblocks() + MAX_FROZEN_GROWTH_BLOCKS
