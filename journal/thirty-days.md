@@ -51,5 +51,8 @@ A small consortium restarts on most days, so the omitted ones matter little.
 The remaining difference is smaller than that between the two cold starts, but has the same sign on every seed. I did not find its cause. It is not the catch-up steps on new values: without them,
 two restarts of 20 banks were 0.3% and 0.9% lower. A restart is nearly a cold start, so it can only equal one on average. To beat one reliably, it would have to keep the parent as a second member.
 
+With revision 6, on seeds 100, 102, 103 and 104, two warm starts on day 30 (after days 0 and 29) were -0.3%, +0.8%, -0.3% and -0.6% from the mean of two cold starts. The cold starts of one seed differed by 1% to 3%.
+So without faults the chain is within 2% of a cold start. The 6% above compares one pair of runs on 300 test frauds a bank. Whether faults add to it was not measured again.
+
 The banks have 2,000 to 80,000 rows at first, and an evaluation can rest on about 50 frauds, so single runs scatter. [daily-fine-tuning.md](daily-fine-tuning.md)
 has the retraining of a large consortium.

@@ -13,13 +13,15 @@ ROW_COUNTS = {
     "bank-4": (0, 500, 3000),
     "bank-5": (5, 0, 5),
     "bank-6": (20_000, 3, 3000),
+    "bank-7": (1, 1, 3),
+    "bank-8": (0, 2, 3),
 }
 
 
 @pytest.fixture(scope="module")
 def simulator(tmp_path_factory):
     directory = write_consortium(
-        tmp_path_factory.mktemp("banks") / "data", 0, [-6] * 7, (20_000, 3000, 20_000)
+        tmp_path_factory.mktemp("banks") / "data", 0, [-6] * 9, (20_000, 3000, 20_000)
     )
     for bank_id, (*label_counts, trusted_row_count) in ROW_COUNTS.items():
         train_path, trusted_path = (
@@ -40,3 +42,9 @@ def simulator(tmp_path_factory):
 def test_scores_are_near_the_fraud_rate(simulator, bank_id, max_factor):
     quality = simulator.evaluate([bank_id]).banks[bank_id]
     assert 1 / max_factor < quality.mean_score / quality.fraud_rate < max_factor
+
+
+@pytest.mark.parametrize("bank_id", ["bank-7", "bank-8"])
+def test_two_training_rows_do_not_set_the_fraud_rate(simulator, bank_id):
+    quality = simulator.evaluate([bank_id]).banks[bank_id]
+    assert 1 / 10 < quality.mean_score / quality.fraud_rate < 3

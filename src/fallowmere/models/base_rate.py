@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.bilevel.problem import Vector
+from fallowmere.models.logistic import find_root
 
 Floats = NDArray[np.float64]
 
@@ -34,6 +35,8 @@ MIN_REPORTED_PROBABILITY = 0.15  # From here on, the bank is told that its rate 
 MIN_EXCESS_DEVIATIONS, MIN_EXCESS_PROBABILITY = 3.0, 0.015
 MIN_CALIBRATED_FRAUD_COUNT = 10  # With fewer trusted frauds, the rate depends mostly on the prior.
 MISSED_SHIFT = 0.15  # The usual logarithm of all frauds over those that have a fraud label.
+# The prior mean and deviation of a bank's log-odds of a fraud label. They matter only for a handful of rows.
+TYPICAL_LOG_ODDS, LOG_ODDS_DEVIATION = math.log(0.01), 1.3
 INTERVAL_QUANTILES, INTERVAL_DEVIATION = (0.025, 0.975), 0.7
 
 _STEP, _MIN_ENRICHMENT, _MAX_ENRICHMENT = 0.1, 0.5, 8.0
@@ -140,6 +143,17 @@ class LogitHistogram:
         """Return the log-likelihood of the rows' labels under each of `shifts`, up to a constant."""
         normalizers: Floats = np.logaddexp(0, np.add.outer(shifts, self.logits)) @ self.weights
         return fraud_count * shifts - normalizers
+
+
+def compute_odds_shrinkage(fraud_count: int, legitimate_count: int) -> float:
+    """Return the posterior mode of a table's log-odds minus their raw value. Both counts are positive."""
+
+    def compute_derivative(log_odds: float) -> float:
+        expected_count = (fraud_count + legitimate_count) / (1 + math.exp(-log_odds))
+        return expected_count - fraud_count + (log_odds - TYPICAL_LOG_ODDS) / LOG_ODDS_DEVIATION**2
+
+    raw_log_odds = math.log(fraud_count / legitimate_count)
+    return find_root(compute_derivative, raw_log_odds) - raw_log_odds
 
 
 def compute_shift_posterior(trusted: LogitHistogram, fraud_count: float) -> tuple[Floats, Floats]:

@@ -26,6 +26,7 @@ from fallowmere.bilevel.problem import (
     Arrays,
 )
 from fallowmere.data.rows import Rows
+from fallowmere.models.base_rate import compute_odds_shrinkage
 from fallowmere.models.fraud.correction_shift import compute_correction_shift
 from fallowmere.models.fraud.encoded_rows import EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
@@ -176,6 +177,10 @@ class FraudProblem(StratifiedProblem):
         floor_limit = fit.floor_limit - shift if has_both_labels else MIN_FLOOR_LOGIT
         floor = {FLOOR_LOGIT: create_scalar(max(floor_limit, MIN_FLOOR_LOGIT))}
         shift += fit.rate_shift if has_both_labels else -math.log(legitimate_count + PRIOR_LEGITIMATE_COUNT)
+        if context.revision > FIFTH_REVISION and has_both_labels:
+            shift += compute_odds_shrinkage(self.bank.train.positive_count, legitimate_count)
+        elif context.revision > FIFTH_REVISION and not legitimate_count:
+            shift += fit.center.logit  # That of fraud labels would give a typical fraud the prior rate.
         shift += get_log_rate_ratio(context.offset_means)
         head = point[HEAD].reshape(-1, self.network.head_width).copy()
         scales = self.network.head_scales * weight
