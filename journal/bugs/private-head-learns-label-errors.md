@@ -10,8 +10,12 @@ All earlier attempts had tuned the shared model. The bank's 16 to 22 trusted fra
 **Fix.** From revision 6 on, a bank scores with the shared head, and says so, if its trusted rows prefer that by 5 nats (`models/fraud/head_check.py`). Each head gets a free scale, so inverted or random trusted labels do not decide.
 With trees, the night rows of seeds 100 and 101 get 0.97 and 1.09 times their frauds. The average precision of that bank and the next is 0.98 of the true model's, from 0.79 and 0.96 without trees.
 
+**The first version caused a regression,** which an independent tester (a model) found. A real pattern of one bank that is newer than its trusted rows is also refuted by them, and dropping the head halved that bank's average precision.
+Now the labels must agree: a source that reports the shared head's surest frauds must have under a fifth of that share among the labels that the private head raises most. A bank with one source,
+or whose sources label different rows, always keeps its head. The bad bank of seeds 100 to 103 still loses it.
+
 **Cost.** One pass over the trusted rows for each head. A bank whose head is refuted also loses what that head had right. None of 120 banks of `real-typical-101` had its head refuted.
 
-**Open.** It needs about ten trusted frauds. The comparison of versions and the trees' targets still use the private head.
+**Open.** It needs about ten trusted frauds, and a source without the error. A real pattern is still dropped if it is newer than the trusted rows and one source does not report it, or not yet. The comparison of versions and the trees' targets still use the private head.
 
-**Test.** `test_private_head_does_not_keep_the_label_errors_of_its_bank`. The older test of this case allows 30% on about 50 frauds. It got 36% with one of three roundings, and so stays an expected failure.
+**Test.** `test_private_head_does_not_keep_the_label_errors_of_its_bank` and `test_private_head_keeps_a_real_pattern_that_is_newer_than_the_trusted_rows`. The older test of this case allows 30% on about 50 frauds. It got 36% with one of three roundings, and so stays an expected failure.

@@ -10,7 +10,7 @@ import pytest
 from fallowmere.models.logistic import apply_sigmoid
 from tests.models.test_fraud_model import score_test_rows
 from tests.models.test_source_assignment import write_assigned_consortium
-from tests.support.frame_banks import read_test_column
+from tests.support.frame_banks import read_test_column, write_banks
 from tests.support.synthetic_banks import run_simulator, write_consortium
 
 CONFUSED = pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/latent-classes-confused.md")
@@ -117,3 +117,22 @@ def test_each_channel_and_amount_range_is_calibrated(tmp_path, compute_columns, 
     for groups in (rows.segment, amounts > 2):
         predicted, expected = (np.bincount(groups, item) / item.sum() for item in (scores, probabilities))
         np.testing.assert_allclose(predicted, expected, rtol=0.2)
+
+
+@pytest.mark.parametrize("source_count", [1, 3])
+def test_private_head_keeps_a_real_pattern_that_is_newer_than_the_trusted_rows(tmp_path, source_count):
+    table_indices = itertools.count()
+
+    def create_columns(rng, table_name, row_count):
+        amounts, hours = rng.standard_normal((2, row_count))
+        has_pattern = next(table_indices) < 3 and table_name != "validation"  # Only at the first bank.
+        labels = rng.random(row_count) < apply_sigmoid(-5 + 1.8 * amounts + 4 * has_pattern * (hours > 1.3))
+        sources = rng.integers(source_count, size=row_count)
+        return {"amount": amounts, "hour": hours, "source": sources, "label": labels}
+
+    directory = write_banks(
+        tmp_path / "data", create_columns, (20_000, 5000, 5000), numeric=("amount", "hour")
+    )
+    _, scores = score_test_rows(run_simulator(directory, 30, is_masked=True), directory, "bank-0")
+    is_night = read_test_column(directory, "hour") > 1.3
+    assert scores[is_night].mean() > 5 * scores[~is_night].mean()
