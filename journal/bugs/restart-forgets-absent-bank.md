@@ -62,6 +62,8 @@ Once the banks that took part have six contributions on average, one with none i
 lost a third of its AP and the others 3%. The weighting round of up to 50 banks now counts such banks, and the model stores their number. More of them than the parent had count as absent, again for at most seven runs.
 Without the stored number, a bank that is always unlike the others would block seven of eight retrainings. The cost is that the other banks' new rows wait meanwhile: they had gained 6% on average from tables that grew by a quarter.
 A cold start is still promoted, since it has no parent to keep.
+A tester (a model) found two regressions of this. A *new* bank with wrong labels blocked the others' retraining (0.13 instead of 0.22), so the banks with right labels are now compared with the parent's. And a round without all banks gave a
+random count, so only a complete one counts. A new bank with right labels can therefore hide an old one whose labels have become wrong.
 
 **Open.** With a cohort of under half of the banks, a run of ordinary length cannot tell a bank that stops midway from a waiting one. A `warm_start` file names no run, so only the counts protect its banks: a list of names in the file would reach every bank. The audit repeats the merge with the stored number, and does not count the names again.
 

@@ -20,6 +20,7 @@ from tests.support.records import create_record
 
 ROUND_COUNT = 9  # That of each version of `StoredService`.
 RECORD_TIME = EPOCH_SECONDS + 1000
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
 class History:
@@ -56,9 +57,9 @@ class History:
 @pytest.mark.parametrize(
     ("cohorts", "expected"),
     [
-        (["bcd"] * 24, AbsentBanks(1, 0)),
+        (["bcd"] * 9, AbsentBanks(1, 0)),
         (["abcd"] * 5 + ["bcd"] * 15, AbsentBanks(1, 0)),
-        (["abcd"] * 24, None),
+        (["abcd"] * 9, None),
         (["ab", "bc", "ca"] * 3, None),
         (["bcd"] * 5 + ["abcd"] * 15, None),
         (["b", "c"], None),
@@ -129,7 +130,7 @@ def test_new_banks_do_not_hide_a_quarter_of_a_large_consortium():
     assert History(names[:600]).count_absent_banks(cohorts) == AbsentBanks(150, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@KNOWN_ISSUE
 def test_bank_that_stops_after_its_first_tenure_is_found_in_a_small_cohort():
     names = [f"bank-{index}" for index in range(14)]
     first = select_cohorts(names, 4, 5, seed=0)
@@ -139,30 +140,34 @@ def test_bank_that_stops_after_its_first_tenure_is_found_in_a_small_cohort():
 
 def test_damaged_records_are_skipped():
     history = History(cohorts=["abc", None, "abc"] * 3)
-    assert history.count_absent_banks(["bcd"] * 12 + [None] + ["bcd"] * 12) == AbsentBanks(1, 0)
+    assert history.count_absent_banks(["bcd"] * 4 + [None] + ["bcd"] * 4) == AbsentBanks(1, 0)
 
 
 def test_cold_start_lacks_the_bank_of_its_baseline():
-    assert History().count_absent_banks(["bcd"] * 24, parent=None) == AbsentBanks(0, 1)
+    assert History().count_absent_banks(["bcd"] * 9, parent=None) == AbsentBanks(0, 1)
 
 
 @pytest.mark.parametrize(("absent_count", "expected"), [(30, None), (130, AbsentBanks(130, 0))])
 def test_large_consortium_may_lose_a_fifth_of_its_banks_during_a_run(absent_count, expected):
     names = [f"bank-{index}" for index in range(600)]
-    assert History(names).count_absent_banks([names] * 5 + [names[absent_count:]] * 25) == expected
+    assert History(names).count_absent_banks([names] * 5 + [names[absent_count:]] * 15) == expected
 
 
 @pytest.mark.parametrize(("offset_seconds", "expected"), [(60, None), (-60, AbsentBanks(1, 0))])
 def test_bank_has_left_if_it_was_revoked_after_its_last_contribution(offset_seconds, expected):
     history = History()
     history.revoked_serials.append(encode_cutoff("a", RECORD_TIME + offset_seconds))
-    assert history.count_absent_banks(["bcd"] * 24) == expected
+    assert history.count_absent_banks(["bcd"] * 9) == expected
 
 
-@pytest.mark.parametrize("first_cohort", ["bcd", "abcd"], ids=["absent", "leaves early"])
-def test_bank_has_left_after_seven_runs(first_cohort):
+@pytest.mark.parametrize(
+    ("first_cohort", "round_count"),
+    [("bcd", ROUND_COUNT), ("abcd", 24), pytest.param("abcd", ROUND_COUNT, marks=KNOWN_ISSUE)],
+    ids=["absent", "leaves early", "leaves a short run early"],
+)
+def test_bank_has_left_after_seven_runs(first_cohort, round_count):
     history = History()
-    cohorts = [first_cohort] + ["bcd"] * 23
+    cohorts = [first_cohort] + ["bcd"] * (round_count - 1)
     for _ in range(MAX_ANCESTOR_COUNT):
         assert history.count_absent_banks(cohorts) == AbsentBanks(1, 0)
         history.service.finish_run(history.run, describe_parent_gain(0))
@@ -171,8 +176,8 @@ def test_bank_has_left_after_seven_runs(first_cohort):
 
 def test_committer_merges_the_last_training_round_with_the_absent_banks():
     history = History()
-    check = history.start_run(["bcd"] * 24, parent="current")
-    head, last = (asyncio.run(history.get_record(history.run, number)) for number in (23, 24))
+    check = history.start_run(["bcd"] * 9, parent="current")
+    head, last = (asyncio.run(history.get_record(history.run, number)) for number in (8, 9))
 
     def merge_round(state, total, contributor_count, absent_banks=None):
         metrics = {EVALUATION_ROUNDS_METRIC: 4.0}

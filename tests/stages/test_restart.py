@@ -8,9 +8,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from fallowmere.bilevel.default import restart
-from fallowmere.bilevel.problem import EFFECTS, EMBEDDING, ENCODER, OUTLIER_COUNT
+from fallowmere.bilevel.problem import BANK_COUNT, EFFECTS, EMBEDDING, ENCODER, OUTLIER_COUNT
 from fallowmere.models.logistic import apply_sigmoid
-from fallowmere.stages import paired_losses
+from fallowmere.stages import outlier_banks, paired_losses
 from fallowmere.stages.baseline import MISSING_BANK_METRIC
 from fallowmere.stages.mixture import LACKS_BANKS_METRIC
 from fallowmere.stages.presence import count_present_banks
@@ -146,6 +146,20 @@ def test_bank_whose_labels_have_become_wrong_counts_as_absent(parent, tmp_path):
     assert (
         LACKS_BANKS_METRIC not in train_model("next", 2, cold.server.export_model(cold.state)).result.metrics
     )
+
+
+@pytest.mark.parametrize(("bank_count", "expected"), [(4, True), (5, False)], ids=["known", "joined"])
+def test_only_an_outlier_from_which_the_parent_has_learned_is_absent(bank_count, expected):
+    parent = {BANK_COUNT: np.float32([4]), OUTLIER_COUNT: np.float32([0])}
+    assert outlier_banks.has_new_outliers(1, parent, bank_count) == expected
+
+
+def test_round_without_all_banks_gives_the_model_no_outlier_count(tmp_path):
+    simulator = create_simulator(tmp_path / "data", 0, is_masked=True)
+    while not isinstance(simulator.state.stage, EvaluationState):
+        simulator.run_round(simulator.bank_ids)
+    finish_run(simulator, simulator.bank_ids[1:])
+    assert OUTLIER_COUNT not in simulator.get_model().parameters
 
 
 def test_absence_by_name_keeps_the_network_also_in_a_replay(parent, tmp_path, monkeypatch):

@@ -169,12 +169,11 @@ class EvaluationServer:
             "baseline": self._compare_baseline,
             "extension": self._compare_extended_version,
         }[self.stage.steps[0]]
-        stage, (changes, figures) = self.stage, merge_step(state, total.decode())
+        stage, sums, bank_count = self.stage, total.decode(), _count_banks(self.algorithm, state.arrays)
+        changes, figures = merge_step(state, sums)
+        figures |= outlier_banks.read_figures(sums, total.payload_count, bank_count)
         if stage.has_parent and (count := figures.get(outlier_banks.OUTLIER_METRIC)):
-            parent, bank_count = (
-                unpack_candidate(state.arrays[DELIVERED]),
-                _count_banks(self.algorithm, state.arrays),
-            )
+            parent = unpack_candidate(state.arrays[DELIVERED])
             if outlier_banks.has_new_outliers(count, parent, bank_count):
                 stage = replace(stage, lacks_banks=True)
         return complete_step(stage, state, changes, figures)
@@ -236,7 +235,7 @@ class EvaluationServer:
         if ROW_SKETCH in model:
             model |= self.algorithm.describe_training(state.arrays)
         average = self._pack_model(state, model)
-        figures = {"evaluation_mean_round": float(np.dot(weights, rounds))} | outlier_banks.read_figures(sums)
+        figures = {"evaluation_mean_round": float(np.dot(weights, rounds))}
         return {PROPOSAL if self.stage.has_parent else DELIVERED: average}, figures
 
     def _compare_proposal(self, state: RunState, sums: Segments) -> tuple[Arrays, dict[str, float]]:
@@ -282,9 +281,11 @@ class EvaluationServer:
         """Return the OUTLIER_COUNT of `model`. A kept parent adds BANK_COUNT_DECAY of new ones."""
         if (count := self.stage.figures.get(outlier_banks.OUTLIER_METRIC)) is None:
             return {}
-        if self.stage.has_parent and (self.stage.lacks_banks or share < 1):
+        if self.stage.has_parent:
             earlier_count = get_scalar(model, OUTLIER_COUNT, count)
-            count = earlier_count + BANK_COUNT_DECAY * max(count - earlier_count, 0)
+            count = earlier_count + (BANK_COUNT_DECAY if self.stage.lacks_banks else share) * (
+                count - earlier_count
+            )
         return {OUTLIER_COUNT: create_scalar(count)}
 
     def _choose_challenger(self, arrays: Arrays, losses: paired_losses.PairedLosses) -> tuple[int, bool]:

@@ -7,7 +7,7 @@ outlier for the parent too has taught it nothing (journal/bugs/restart-forgets-a
 from fallowmere.bilevel.algorithm import Segments
 from fallowmere.bilevel.arrays import create_scalar, get_scalar
 from fallowmere.bilevel.default.restart import PRESENCE_BANK_COUNTS, has_enough_banks
-from fallowmere.bilevel.problem import OUTLIER_COUNT, Arrays
+from fallowmere.bilevel.problem import BANK_COUNT, OUTLIER_COUNT, Arrays
 from fallowmere.codec.layout import UNCOMPRESSED_BITS, Segment, UploadLayout
 from fallowmere.stages.revision import is_before_fourth_revision
 
@@ -16,7 +16,7 @@ _SEGMENT = Segment("outlier_bank", 1, UNCOMPRESSED_BITS, 1.0)
 
 
 def create_segments(arrays: Arrays, bank_count: float) -> tuple[Segment, ...]:
-    """Return the segment of the count, if one round has all banks and each of them matters."""
+    """Return the segment of the count, if there are so few banks that each of them matters."""
     is_counted = bank_count <= PRESENCE_BANK_COUNTS[0] and not is_before_fourth_revision(arrays)
     return (_SEGMENT,) if is_counted else ()
 
@@ -27,16 +27,16 @@ def report_outlier(layout: UploadLayout, weight: float) -> Segments:
     return {_SEGMENT.name: create_scalar(weight < 0.5)} if is_counted else {}
 
 
-def read_figures(sums: Segments) -> dict[str, float]:
-    """Return OUTLIER_METRIC, or nothing if `sums` has no count."""
-    return (
-        {OUTLIER_METRIC: float(max(round(get_scalar(sums, _SEGMENT.name)), 0))}
-        if _SEGMENT.name in sums
-        else {}
-    )
+def read_figures(sums: Segments, payload_count: int, bank_count: float) -> dict[str, float]:
+    """Return OUTLIER_METRIC if `sums` has the count of all `bank_count` banks. A part's would be random."""
+    if _SEGMENT.name not in sums or payload_count < round(bank_count):
+        return {}
+    return {OUTLIER_METRIC: float(max(round(get_scalar(sums, _SEGMENT.name)), 0))}
 
 
 def has_new_outliers(outlier_count: float, parent: Arrays, bank_count: float) -> bool:
-    """Return whether `outlier_count` leaves too few of `bank_count` banks to replace the model `parent`."""
-    parent_count = get_scalar(parent, OUTLIER_COUNT, outlier_count)
-    return not has_enough_banks(bank_count - outlier_count, bank_count - parent_count)
+    """Return whether `outlier_count` leaves fewer of `bank_count` banks than `parent` has learned from."""
+    if OUTLIER_COUNT not in parent:
+        return False
+    parent_count = min(get_scalar(parent, BANK_COUNT), bank_count) - get_scalar(parent, OUTLIER_COUNT)
+    return not has_enough_banks(bank_count - outlier_count, parent_count)
