@@ -349,3 +349,24 @@ def test_evaluation_awaits_only_a_bank_that_answers_pings(is_paused, expected_se
             active_at = script.now
         script.advance()
     assert script.now - started_at == pytest.approx(expected_seconds, abs=0.5)
+
+
+def test_others_do_not_upload_again_while_the_quorum_needs_a_bank_whose_own_meter_is_full():
+    script = start_round("ab")
+    session = open_session(script)
+    session.advance(script.now)
+    session.receive_answer(Decline(RUN, budget_wait_seconds=60.0), script.now)
+    for _ in range(59):
+        assert not list_actions(script, session, 1.0) and session.is_waiting
+        script.upload(script.get_assigned_banks())
+    assert script.upload_log == "b"
+    assert isinstance(list_actions(script, session, 2.0)[-1], SendAssignment)
+
+
+def test_bank_whose_own_meter_is_full_is_offered_for_the_next_round(script):
+    session = open_session(script)
+    session.advance(script.now)
+    session.receive_answer(Decline(RUN, budget_wait_seconds=60.0), script.now)
+    commit_without_bank_a(script)
+    list_actions(script, session)
+    assert script.cores["left"].collectors[RUN].candidates.is_offered("a")

@@ -113,7 +113,10 @@ async def follow_leaders(
         # All this comes before `state` wakes the banks' handlers.
         node.revocations.add(directive.revoked_serials)
         node.revocations.mark_current()
-        if directive.catalog not in (b"", state.core.catalog) and state.core.is_latest(directive):
+        if not state.core.is_latest(directive):
+            # The proof of a deposed leader would replace that of a retry, which has another secret.
+            return
+        if directive.catalog not in (b"", state.core.catalog):
             receive_catalog(directive.catalog)
         for run, run_directive in directive.runs.items():
             if run_directive.proof:

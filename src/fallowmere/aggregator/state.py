@@ -92,6 +92,7 @@ class AggregatorState:
         self._decoder = ThreadPoolExecutor(max_workers=1, thread_name_prefix="decoder")
         self._directives = Signal()
         self._metered_bytes = 0
+        self._window_seconds = budget.window_seconds
         self._budget_wait_ends: dict[str, float] = {}
         self._rounds: dict[str, _OpenRound] = {}
         self._latest_round = -1
@@ -191,8 +192,8 @@ class AggregatorState:
         return self.core.meter_bytes(peer.name, byte_count, get_loop_time())
 
     def record_budget_wait(self, bank: str, seconds: float) -> None:
-        """Record for `get_status` that the meter of `bank` has no room for `seconds`."""
-        self._budget_wait_ends[bank] = get_loop_time() + seconds
+        """Record for `get_status` that the meter of `bank` has no room for `seconds`, or one window."""
+        self._budget_wait_ends[bank] = get_loop_time() + min(seconds, self._window_seconds)
 
     def get_status(self, bank_count: int) -> AggregatorStatus:
         """Return the health of this aggregator, which `bank_count` banks have joined."""
@@ -204,7 +205,7 @@ class AggregatorState:
             polling_bank_count=bank_count,
             metered_bytes=self._metered_bytes,
             suspension=self.core.suspension,
-            budget_waits={bank: seconds for bank, seconds in waits.items() if 0 < seconds < math.inf},
+            budget_waits={bank: seconds for bank, seconds in waits.items() if seconds > 0},
             runs={run: _get_collector_status(item) for run, item in self.core.collectors.items()},
         )
 

@@ -106,6 +106,9 @@ class BankSession:
             enrollment.record_answer(now - self._assigned_at)
             if isinstance(answer, messages.Offer):
                 enrollment.pending = messages.PendingUpload(grant.round, answer.digest)
+            elif answer.budget_wait_seconds > 0:
+                # Otherwise the other banks would upload for each attempt at a quorum that needs this one.
+                enrollment.record_budget_wait(grant.round, now + answer.budget_wait_seconds)
             # A bank without budget declines with a stored payload. One without a payload ignores the outcome.
             enrollment.pending = enrollment.pending or messages.PendingUpload(grant.round, "")
 
@@ -173,7 +176,7 @@ class BankSession:
                 actions += enrollment.list_notices()
             if enrollment.is_over:
                 self._remove_run(enrollment.run)
-        self._update_candidacies()
+        self._update_candidacies(now)
         if grant is None:
             actions += self._list_work(now)
         return actions
@@ -223,10 +226,10 @@ class BankSession:
             return True
         return collector.head is not None and grant.round <= collector.head.round
 
-    def _update_candidacies(self) -> None:
+    def _update_candidacies(self, now: float) -> None:
         is_late = self._unanswered_grant is not None and self._is_cancelled
         for run, enrollment in self._enrollments.items():
-            if is_late or not enrollment.is_confirmed:
+            if enrollment.check_budget_wait(now) or is_late or not enrollment.is_confirmed:
                 self._core.remove_candidate(run, self._bank)
             else:
                 self._core.set_candidate(

@@ -48,6 +48,8 @@ class Enrollment:
         # That of the latest `SendEncryptedView` whose key the bank lacks.
         self._view_nonce = b""
         self._query_id: int | None = None
+        # The round for which the bank's own meter has no room, and until when.
+        self._budget_wait: tuple[int, float] | None = None
 
     @property
     def is_waiting(self) -> bool:
@@ -56,7 +58,7 @@ class Enrollment:
         if collector is None:
             return self._query_id is not None
         is_ahead = collector.head is None or collector.head.round < self.highest_round
-        return is_ahead or not self.is_confirmed or self.pending is not None
+        return is_ahead or not self.is_confirmed or self.pending is not None or self._budget_wait is not None
 
     @property
     def expected_seconds(self) -> float:
@@ -67,6 +69,18 @@ class Enrollment:
         """Note that the bank has answered an assignment after `seconds`."""
         self.work_seconds = seconds
         self._recent_seconds.append(seconds)
+
+    def record_budget_wait(self, round_number: int, ends_at: float) -> None:
+        """Note that the bank's own meter has no room for round `round_number` before `ends_at`."""
+        self._budget_wait = round_number, ends_at
+
+    def check_budget_wait(self, now: float) -> bool:
+        """Return whether that wait lasts, and otherwise forget it. The next round may need fewer bytes."""
+        if self._budget_wait is not None:
+            (round_number, ends_at), collector = self._budget_wait, self._core.collectors.get(self.run)
+            if now >= ends_at or not (collector and collector.head and collector.head.round < round_number):
+                self._budget_wait = None
+        return self._budget_wait is not None
 
     def open_query(self) -> None:
         """Ask the leader what the bank must know first, unless this aggregator knows enough."""
