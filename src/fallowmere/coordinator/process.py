@@ -33,7 +33,7 @@ from fallowmere.replication.environment import create_replica
 from fallowmere.replication.peer_http import add_peer_routes
 from fallowmere.runs.requests import OPERATOR_PATH
 from fallowmere.training.state_deltas import compact_chain
-from fallowmere.transport.client import create_session
+from fallowmere.transport.client import create_replica_session, create_session
 from fallowmere.transport.identity import Role
 from fallowmere.transport.routes import BLOB_ROUTE, COMMIT_ROUTE, LINK_PATH, PROOF_ROUTE, REVOCATIONS_PATH
 from fallowmere.transport.server import add_hello_route, serve
@@ -74,8 +74,8 @@ async def run_coordinator(node: NodeConfig, force_recovery: bool = False) -> Non
         )
         session = await stack.enter_async_context(create_session(node.credentials, Role.AGGREGATOR))
         replica = create_replica(node, compact_chain, force_recovery)
-        peer_session = await stack.enter_async_context(create_session(node.credentials, Role.COORDINATOR))
-        sum_session = await stack.enter_async_context(create_session(node.credentials, Role.COORDINATOR))
+        peer_session = await stack.enter_async_context(create_replica_session(node.credentials))
+        sum_session = await stack.enter_async_context(create_replica_session(node.credentials))
         key_holder = KeyHolderService(node, replica, peer_session, sum_session)
         election = Election(node, replica, session, key_holder)
         recovery = RevocationRecovery(node, force_recovery)

@@ -18,8 +18,7 @@ from fallowmere.replication.ports import CompactChain, Environment
 from fallowmere.replication.replica import Replica
 from fallowmere.replication.storage import open_storage
 from fallowmere.replication.witness import get_witness_path
-from fallowmere.transport.client import create_session
-from fallowmere.transport.identity import Role
+from fallowmere.transport.client import create_replica_session
 
 _HASH_ITERATIONS_PER_SECOND = 4_000_000
 
@@ -38,7 +37,7 @@ async def _open_environment(node: NodeConfig, compact_chain: CompactChain) -> As
         storage = await enter_context(
             open_storage(directory, COMMIT_RECORD_CODEC, node.run.retention, get_witness_path(directory))
         )
-        sessions = [await enter_context(create_session(node.credentials, Role.COORDINATOR)) for _ in range(3)]
+        sessions = [await enter_context(create_replica_session(node.credentials)) for _ in range(3)]
         etcd_session = await enter_context(create_etcd_session(node.etcd_credentials))
         launcher = await asyncio.to_thread(MemberLauncher, node, executable, etcd_session)
         await launcher.measure_lookup()

@@ -19,6 +19,7 @@ from fallowmere.protocol.refusals import PROTOCOL_VERSION, RefusalError
 from fallowmere.transport.identity import Credentials, Role
 from fallowmere.transport.metering import SendMeteredSocket
 from fallowmere.transport.resolver import FallbackResolver
+from fallowmere.transport.silence import limit_silence
 from fallowmere.transport.tls import create_client_context
 from fallowmere.transport.wire import (
     IDLE_TIMEOUT_SECONDS,
@@ -52,6 +53,15 @@ class _Request(aiohttp.ClientRequest):
             await super().write_bytes(writer, conn, *args, **kwargs)
 
 
+class _ReplicaRequest(_Request):
+    async def send(self, conn: Connection) -> aiohttp.ClientResponse:
+        # A connection that has just been lost fails the request by itself.
+        if conn.transport is not None and (connection := conn.transport.get_extra_info("socket")):
+            with suppress(OSError):
+                limit_silence(connection)
+        return await super().send(conn)
+
+
 class _Connector(aiohttp.TCPConnector):
     """Verifies an `https://` proxy with the system's authorities; aiohttp would use the server's context."""
 
@@ -69,6 +79,7 @@ def create_session(
     timeout: aiohttp.ClientTimeout = DEFAULT_TIMEOUT,
     raises_refusals: bool = False,
     context: ssl.SSLContext | None = None,
+    limits_silence: bool = False,
     resolver: FallbackResolver | None = None,
 ) -> aiohttp.ClientSession:
     """Return a session that talks only to servers with `server_role`.
@@ -80,6 +91,7 @@ def create_session(
         on_receive: With `on_bytes_sent`, is called with the size of each read.
         raises_refusals: Apply `raise_for_refusal` to every response, such as that to a WebSocket handshake.
         context: The result of `create_client_context`, if several sessions share it.
+        limits_silence: Apply `limit_silence` to each connection. Its probes are not metered.
         resolver: Keeps the addresses of the hosts, if the caller also connects to them without the session.
     """
 
@@ -103,7 +115,7 @@ def create_session(
     )
     return aiohttp.ClientSession(
         connector=connector,
-        request_class=_Request,
+        request_class=_ReplicaRequest if limits_silence else _Request,
         proxy=proxy_url,
         timeout=timeout,
         raise_for_status=raise_for_refusal if raises_refusals else False,
@@ -112,6 +124,11 @@ def create_session(
         cookie_jar=aiohttp.DummyCookieJar(),
         auto_decompress=False,
     )
+
+
+def create_replica_session(credentials: Credentials) -> aiohttp.ClientSession:
+    """Return a session for the requests of one coordinator to the others."""
+    return create_session(credentials, Role.COORDINATOR, limits_silence=True)
 
 
 def parse_proxy(proxy: str) -> URL:
