@@ -10,9 +10,12 @@ started a new generation, which takes 50 round trips. The same timeout bounds et
 **Fix.** The timeout is 5 s, and the replicas start each election themselves (`election/raft_monitor.py`, `raft_messages.py`). Their failure detector already adapts. The
 [table of edges](../edges-of-replication.md) has the options and the results.
 
+**What failed.** With five replicas, the first candidate after a jump to 2 s had a shorter log and lost. It measured its turns by the old round trip, tried again before the others' turns, and the replicas
+gave up the generation after 15 s. A turn now follows the latest answers, and so does the time that a member may be without a leader.
+
 **Cost.** A fault that only etcd has takes longer to notice: 2 s if the Raft leader's member hangs, and 5 to 10 s if only its ports are blocked, instead of 0.5 to 1 s. A joining member waits 6 s
 instead of 1.5 s for each request to a silent member. The message `MsgTimeoutNow` belongs to etcd's peer protocol and not to its client API. It was tried with 3.4.16, 3.4.23 and 3.5.16; an etcd that refused it would
 elect after 5 to 10 s, and the replica would log `raft_election_failed`.
 
-**Tests.** `test_generation_survives_its_leader_after_the_round_trip_has_grown`, `test_members_are_elected_on_request_within_their_election_timeout` and
-`test_replicas_elect_a_raft_leader_long_before_its_timeout`.
+**Tests.** `test_generation_survives_its_leader_after_the_round_trip_has_grown`, `test_members_are_elected_on_request_within_their_election_timeout`,
+`test_generation_survives_a_first_candidate_that_loses_while_the_round_trip_grows` and `test_replicas_elect_a_raft_leader_long_before_its_timeout`.

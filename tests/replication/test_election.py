@@ -13,7 +13,11 @@ from fallowmere.replication.election.ranking import (
     is_handover_confirmed,
     is_probe_due,
 )
-from fallowmere.replication.health import FOLLOWER_TRIAL_TIMEOUT_SECONDS, LEADER_TRIAL_TIMEOUT_SECONDS
+from fallowmere.replication.health import (
+    FOLLOWER_TRIAL_TIMEOUT_SECONDS,
+    LEADER_TRIAL_TIMEOUT_SECONDS,
+    compute_link_probe_size,
+)
 from fallowmere.replication.reports import Health, Phase, ProbeRequest, ProbeResult, ReplicaReport, Timings
 
 
@@ -25,6 +29,11 @@ def test_replicas_claim_in_turn_and_the_raft_leader_comes_first():
     reports = [create_report("a"), create_report("b", is_etcd_leader=True), create_report("c")]
     ranks = [get_claim_rank(own, [peer for peer in reports if peer != own], 3) for own in reports]
     assert ranks == [1, 0, 2]
+
+
+def test_replica_that_lags_claims_last():
+    own, peer = create_report("a", head_round=10), create_report("b", head_round=50)
+    assert (get_claim_rank(own, [peer], 3), get_claim_rank(peer, [own], 3)) == (1, 0)
 
 
 def test_replica_that_alone_lost_the_leader_does_not_claim():
@@ -138,6 +147,11 @@ def test_round_trip_behind_an_accepted_transfer_starts_no_probe():
     own = create_report("a", health=Health(Timings(transfer=0.9, round_trip=0.055)))
     peer = create_report("b", health=Health(Timings(round_trip=0.005)))
     assert not is_probe_due(own, [peer], Timings(transfer=0.8, round_trip=0.005))
+
+
+def test_probe_of_a_slow_link_sends_fewer_bytes():
+    sizes = [compute_link_probe_size(ProbeRequest("id", 5, 400_000, seconds)) for seconds in (0.0, 1.0, 60.0)]
+    assert sizes == [400_000, 100_000, 65_536]
 
 
 def test_member_asks_for_votes_only_if_a_majority_sees_no_raft_leader():

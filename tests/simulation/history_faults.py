@@ -181,6 +181,21 @@ class StreamScript(FaultScript):
     workload_type = StreamWorkload
 
 
+class UnorderedSealScript(StreamScript):
+    """Leaders die while the replicas have staged a write that etcd never orders."""
+
+    async def inject_faults(self):
+        for _ in range(4):
+            await self._workload.wait_for_recovery(round_count=2)
+            await asyncio.sleep(self._rng.random() * 0.3)
+            self._replicas.etcd.swaps_lost_until = get_loop_time() + 1.0
+            await asyncio.sleep(0.9)
+            if name := self._replicas.find_leader():
+                await self._replicas.kill_replica(name)
+                await asyncio.sleep(2.0)
+                self._replicas.start_replica(name)
+
+
 class RestoredStreamScript(AbandonedHistoryScript):
     """A restore or an override loses seals whose masks are released."""
 

@@ -94,6 +94,26 @@ def test_empty_disk_has_every_state_as_soon_as_it_serves(force_recovery):
         check_scenario(inject_faults, 1, 3, StreamWorkload)
 
 
+@pytest.mark.parametrize("watch_gap_rate", [0.0, 1.0])
+def test_mirror_of_a_lagging_replica_lists_no_finished_run_without_its_blobs(watch_gap_rate):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        *others, lagging = get_machines(replicas)
+        replicas.pause_replica(lagging.name, 20.0, with_member=False)
+        await workload.wait_for_recovery([machine.name for machine in others], round_count=30)
+        index = workload.last_round
+        replicas.etcd.watch_gap_rate = watch_gap_rate
+        await wait_until(lambda: lagging.storage.state.summary.head.round >= index, 0.001)
+        replicas.etcd.watch_gap_rate = 0.0
+        records = read_commits(others[0].state_directory)[0][:index]
+        digests = [digest for record in records for digest in (record.state, record.model) if digest]
+        assert any(record.model for record in records)
+        assert all(count_copies([lagging], digest) for digest in digests)
+
+    with stall_background_repairs():
+        check_scenario(inject_faults, 1, 3, StreamWorkload)
+
+
 class AbandonedRunWorkload(Workload):
     """Each leader first commits to a run that nobody continues."""
 
@@ -131,8 +151,15 @@ def test_blob_that_no_replica_has_is_reported_as_lost_and_blocks_no_other_run(is
             await asyncio.gather(*(replicas.kill_replica(machine.name) for machine in machines[1:]))
             replicas.start_replica(machines[1].name)
             await workload.wait_for_recovery([machine.name for machine in machines[:2]], round_count=2)
+            # So does their own note, after both have restarted.
+            await asyncio.sleep(2.0)
+            await asyncio.gather(*(replicas.kill_replica(machine.name) for machine in machines[:2]))
+            for machine in machines[:2]:
+                replicas.start_replica(machine.name)
+            await workload.wait_for_recovery([machine.name for machine in machines[:2]], round_count=2)
             replicas.start_replica(machines[2].name)
             await workload.wait_for_recovery()
+            await wait_until(lambda: get_status(machines[0]).lost_blob_count == 1)
         with pytest.raises(DataLostError):
             await machines[0].process.spawn(machines[0].replica.read_state_chain("abandoned", 2))
 

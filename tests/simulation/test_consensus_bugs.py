@@ -26,6 +26,7 @@ PLANTED_BUGS = {
     "store_skips_older_deltas": (
         {"majority"},
         mutate("log.index:LogIndex.list_dependencies", "not entry.is_snapshot", "False"),
+        mutate("sync.blobs:Blobs._list_skipped", "mirrored_index + 1, index", "0, 0"),
     ),
     "store_accepts_torn_delta": (
         {"no_crash", "exact_state", "durability"},

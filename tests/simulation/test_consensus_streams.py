@@ -18,6 +18,7 @@ from tests.simulation.history_faults import (
     ReplacedDisksScript,
     RestoredStreamScript,
     StreamScript,
+    UnorderedSealScript,
 )
 from tests.simulation.scenario_steps import get_machines, restart_replicas, wait_until
 from tests.simulation.test_consensus_bugs import mutate
@@ -36,12 +37,13 @@ PLANTED_BUGS = {
         ),
     ),
     "release_before_acknowledgement": (
-        (StreamScript, "one_sum"),
+        (UnorderedSealScript, "one_sum"),
         mutate(
             "leadership:Leadership._write_changes",
             "return await self._wait_for_majority(*await self._propose_write(changes, {}, None))",
             "self._start_task(self._propose_write(changes, {}, None)); return self._peers.replica_names",
         ),
+        Mutation(f"{MASKING}.holder:LocalHolder.release_masks", "is_mirrored=True", "is_mirrored=False"),
     ),
     "restore_keeps_history_id": (
         (RestoredStreamScript, "one_sum"),
@@ -62,6 +64,7 @@ PLANTED_BUGS = {
             "self.open_streams | {entry.stream}",
             "{entry.stream}",
         ),
+        mutate("sync.blobs:Blobs._list_skipped", "mirrored_index + 1, index", "0, 0"),
     ),
     "finished_run_expires_at_once": (
         (ExpiryScript, "finished_runs"),
@@ -105,6 +108,7 @@ class OverrideScript(RestoredStreamScript):
 @pytest.mark.parametrize(
     ("script_type", "schedule_count", "expected_coverage"),
     [
+        (UnorderedSealScript, 2, {"takeover"}),
         (StreamScript, 20, {"wipe", "rollback", "completed_seal", "ended_run"}),
         (ArchiveScript, 4, {"damaged_record", "damaged_blob"}),
         (ReplacedDisksScript, 4, {"replaced_disk"}),

@@ -18,6 +18,7 @@ PLANTED_BUGS = {
     "staged_state_gets_no_file": (
         (WholeStateScript, "commit", "majority"),
         mutate("sync.blobs:Blobs.store_staged_blobs", "HEAD_KEY in staged.changes", "False"),
+        mutate("sync.blobs:Blobs._list_skipped", "mirrored_index + 1, index", "0, 0"),
     ),
     "seed_from_other_run": ((AbandonedHistoryScript, "next_run", "durability"), *RANKING_BY_WATERMARK),
     "seed_from_before_restore": (

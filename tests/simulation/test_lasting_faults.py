@@ -94,3 +94,28 @@ def test_replicas_elect_a_raft_leader_long_before_its_timeout():
         replicas.start_replica(lost_leader.name)
 
     check_scenario(inject_faults)
+
+
+def test_generation_survives_a_first_candidate_that_loses_while_the_round_trip_grows():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        (cluster,) = {member.cluster for member in replicas.etcd.running.values()}
+        start_election, candidates = cluster.start_election, []
+
+        def refuse_first_candidates(candidate, term):
+            if not candidates:
+                for pair in itertools.combinations(replicas.machines, 2):
+                    replicas.links.round_trips[frozenset(pair)] = 2.0
+            if candidate not in candidates:
+                candidates.append(candidate)
+            if candidate not in candidates[:2]:
+                start_election(candidate, term)
+
+        cluster.start_election, cluster._is_electing = refuse_first_candidates, True
+        cluster.depose_leader(0.0)
+        await wait_until(lambda: cluster.leader)
+        assert all(member.cluster is cluster for member in replicas.etcd.running.values())
+        replicas.links.round_trips.clear()
+
+    check_scenario(inject_faults, 2, 5)

@@ -28,7 +28,9 @@ TICK_SAMPLE_COUNT = 7
 STALL_TOLERANCE_SECONDS = 1.0
 PROBE_TRIAL_COUNT = 3
 PROBE_WORK_SECONDS = 0.015
-MAX_LINK_PROBE_BYTES = 512 << 10
+MIN_LINK_PROBE_BYTES, MAX_LINK_PROBE_BYTES = 64 << 10, 512 << 10
+# A probe takes the links from the commits, so it sends only what the leader's link carries in this time.
+LINK_PROBE_SECONDS = 0.25
 # TCP spreads a transfer that fills its congestion window over half a round trip, however fast the link is.
 # A larger trial opens the window. It would congest a link whose time is too long to have that cause.
 WARM_UP_SIZE_FACTOR, WARM_UP_ROUND_TRIP_COUNT = 4, 2
@@ -132,10 +134,7 @@ class HealthMonitor:
     async def run_probe(self, request: ProbeRequest, timeout_seconds: float) -> ProbeResult:
         """Return what a round of `request.size` bytes would cost if this replica led."""
         environment = self._environment
-        disk_size, link_size = (
-            min(request.size, MAX_DISK_PROBE_BYTES),
-            min(request.size, MAX_LINK_PROBE_BYTES),
-        )
+        disk_size, link_size = min(request.size, MAX_DISK_PROBE_BYTES), compute_link_probe_size(request)
 
         async def write_probe(start_clock: Callable[[], None]) -> None:
             start_clock()
@@ -202,6 +201,12 @@ class HealthMonitor:
         finally:
             for task in tasks:
                 task.cancel()
+
+
+def compute_link_probe_size(request: ProbeRequest) -> int:
+    """Return the bytes with which each replica times its links for `request`."""
+    share = LINK_PROBE_SECONDS / max(request.transfer_seconds, LINK_PROBE_SECONDS)
+    return min(max(round(share * request.size), MIN_LINK_PROBE_BYTES), MAX_LINK_PROBE_BYTES, request.size)
 
 
 async def _time_trials(trials: Sequence[_Trial], timeout_seconds: float) -> float:

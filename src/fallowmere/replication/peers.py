@@ -123,6 +123,11 @@ class Peers:
         seconds = sorted(map(self.get_current_round_trip, names))
         return max(seconds[: self.required_count], default=0.0)
 
+    def get_majority_answer_seconds(self) -> float:
+        """Return `get_majority_round_trip`, or the time of a majority's latest answers if that is longer."""
+        seconds = sorted(map(self.get_latest_answer_seconds, self.reports))
+        return max([self.get_majority_round_trip(), *seconds[: self.required_count]])
+
     def get_current_round_trip(self, name: str) -> float:
         """Return the shortest of the last few round trips to `name`."""
         return min(list(self._round_trips[name])[-_CURRENT_SAMPLE_COUNT:], default=0.0)
@@ -167,7 +172,7 @@ class Peers:
                 if is_overdue:
                     self._overdue_names.add(name)
                 timeout_seconds = compute_timeout(
-                    self._failure_timeout_seconds, self._get_latest_answer_seconds(name)
+                    self._failure_timeout_seconds, self.get_latest_answer_seconds(name)
                 )
                 if is_overdue or self._silent_seconds[name] > timeout_seconds:
                     self._mark_unreachable(name, f"no answer for {self._silent_seconds[name]:.1f} s")
@@ -189,7 +194,7 @@ class Peers:
         connection_seconds = _CONNECTION_ROUND_TRIP_COUNT * round_trip or MAX_FAILURE_TIMEOUT_SECONDS
         timeout_seconds = compute_timeout(
             max(self._failure_timeout_seconds, connection_seconds) + MIN_FAILURE_TIMEOUT_SECONDS,
-            self._get_latest_answer_seconds(name),
+            self.get_latest_answer_seconds(name),
             self._timeout_counts[name],
             MAX_REQUEST_TIMEOUT_SECONDS,
         )
@@ -217,7 +222,8 @@ class Peers:
         except TimeoutError:
             raise PeerTimeoutError(f"{name} became unreachable during a transfer") from None
 
-    def _get_latest_answer_seconds(self, name: str) -> float:
+    def get_latest_answer_seconds(self, name: str) -> float:
+        """Return how long the latest answer of `name` took, or 0 if there was none."""
         samples = self._round_trips[name]
         return min(samples[-1], MAX_REQUEST_TIMEOUT_SECONDS) if samples else 0.0
 

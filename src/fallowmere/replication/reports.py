@@ -115,11 +115,16 @@ class Health(Struct, frozen=True):
 
 
 class ProbeRequest(Struct, frozen=True):
-    """A leader's request, after `round`, that all replicas time a commit of `size` bytes."""
+    """A leader's request, after `round`, that all replicas time a commit of `size` bytes.
+
+    Attributes:
+        transfer_seconds: How long the leader has taken to transfer one.
+    """
 
     id: str
     round: int
     size: int
+    transfer_seconds: float = 0.0
 
 
 class ProbeResult(Struct, frozen=True):

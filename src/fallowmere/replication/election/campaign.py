@@ -137,7 +137,7 @@ class Campaign:
         return self._get_report(), list(self._peers.reports.values())
 
     def _compute_rank_delay(self) -> float:
-        return compute_timeout(RANK_DELAY_SECONDS, self._peers.get_majority_round_trip())
+        return compute_timeout(RANK_DELAY_SECONDS, self._peers.get_majority_answer_seconds())
 
     async def _wait_for_turn(self) -> None:
         def get_rank() -> int | None:
@@ -209,7 +209,10 @@ class Campaign:
     async def _compare_replicas(self, round_number: int) -> Handover | None:
         """Run a probe on all replicas, and return the result of `choose_successor`."""
         request = self.probe_request = ProbeRequest(
-            secrets.token_hex(8), round_number, self._monitor.round_size
+            secrets.token_hex(8),
+            round_number,
+            self._monitor.round_size,
+            self._monitor.health.timings.transfer,
         )
         earliest_time = get_loop_time() + MIN_PROBE_SECONDS
         probe = await self._monitor.run_probe(request, LEADER_TRIAL_TIMEOUT_SECONDS)

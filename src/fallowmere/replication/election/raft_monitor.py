@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from fallowmere.concurrency import Signal
+from fallowmere.concurrency import Signal, get_loop_time
 from fallowmere.events import log_event
 from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.replication.election.ranking import (
@@ -17,7 +17,7 @@ from fallowmere.replication.election.ranking import (
     select_members,
 )
 from fallowmere.replication.errors import EtcdError
-from fallowmere.replication.peers import STABLE_POLL_SECONDS, Peers
+from fallowmere.replication.peers import STABLE_POLL_SECONDS, UNSTABLE_POLL_SECONDS, Peers
 from fallowmere.replication.ports import Environment, MemberStatus
 from fallowmere.replication.reports import ReplicaReport
 
@@ -93,17 +93,14 @@ class RaftMonitor:
 
     async def run_elections(self) -> None:
         """Let the member ask for votes in its turn, while a majority of the replicas sees no leader."""
-        failure_count = 0
+        failure_count, replica_count = 0, len(self._peers.replica_names)
         while True:
             await self._signal.wait_until(lambda: self._get_rank() is not None)
-            turn_seconds = self._compute_turn_seconds(failure_count)
-            await self._signal.wait_until(
-                lambda: not self._get_rank(), (self._get_rank() or 0) * turn_seconds
-            )
+            await self._wait_for_turns(lambda: self._get_rank() or 0, failure_count)
             if self._get_rank() is not None:
                 await self.start_election()
-                cycle_seconds = len(self._peers.replica_names) * turn_seconds
-                await self._signal.wait_until(lambda: self.sees_leader, cycle_seconds)
+                # A member with a shorter log is refused, so all get their turn before its next attempt.
+                await self._wait_for_turns(lambda: 0 if self.sees_leader else replica_count, failure_count)
             failure_count = 0 if self._get_rank() is None else failure_count + 1
 
     async def start_election(self) -> None:
@@ -124,8 +121,20 @@ class RaftMonitor:
         except EtcdError:
             self.set_status(MemberStatus())
 
+    async def _wait_for_turns(self, get_turn_count: Callable[[], int], failure_count: int) -> None:
+        """Wait for `get_turn_count()` turns. Both their number and the round trip may change meanwhile."""
+        start_time = get_loop_time()
+
+        def has_ended() -> bool:
+            return get_loop_time() - start_time >= get_turn_count() * self._compute_turn_seconds(
+                failure_count
+            )
+
+        while not await self._signal.wait_until(has_ended, UNSTABLE_POLL_SECONDS):
+            pass
+
     def _compute_turn_seconds(self, failure_count: int = 0) -> float:
-        expected_seconds = TURN_ROUND_TRIP_COUNT * self._peers.get_majority_round_trip()
+        expected_seconds = TURN_ROUND_TRIP_COUNT * self._peers.get_majority_answer_seconds()
         return compute_timeout(MIN_TURN_SECONDS, expected_seconds, failure_count, MAX_TURN_SECONDS)
 
     def _get_rank(self) -> int | None:

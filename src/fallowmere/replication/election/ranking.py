@@ -247,12 +247,16 @@ def _get_thresholds(round_trip_seconds: float) -> Timings:
 def _sort_claimants(
     claimants: Sequence[ReplicaReport], reports: Sequence[ReplicaReport]
 ) -> list[ReplicaReport]:
-    def get_order(report: ReplicaReport) -> tuple[bool, int, int, int, int, bool, str]:
+    newest_round = max(report.head_round for report in claimants)
+
+    def get_order(report: ReplicaReport) -> tuple[bool, int, int, bool, int, int, bool, str]:
         return (
             all(other.successor != report.name for other in reports),
             report.aggregator_distance,
             # Replicas that resign, for example because they cannot fetch the sums, take turns.
             report.resigned_epoch,
+            # A replica that is too slow to keep up stages no write, and so has no timing that shows it.
+            report.head_round < newest_round - MAX_CANDIDATE_LAG_ROUNDS,
             _count_faster(report, claimants, CLAIM_DISK_FACTOR),
             count_more_central(report, claimants),
             not report.is_etcd_leader,

@@ -18,7 +18,7 @@ MIN_SLOW_ANSWER_SECONDS, MAX_SLOW_ANSWER_SECONDS = 0.25, 1.5
 STALL_SECONDS = 3.0
 # An election on overloaded machines takes several attempts, each of two round trips.
 STALL_ANSWER_COUNT = 8
-# Two elections of a member that was started for a long link. Each begins after up to six round trips.
+# The turns of five candidates, each of four round trips.
 STALL_ROUND_TRIP_COUNT = 20
 UNJOINABLE_SECONDS = 10.0
 MAX_UNJOINABLE_SECONDS = 160.0
@@ -45,7 +45,8 @@ class MemberTimeouts:
 
     def get_stall_seconds(self) -> float:
         """Return for how long a member may be without a Raft leader."""
-        link_seconds = STALL_ROUND_TRIP_COUNT * self._member_round_trip_seconds
+        round_trip_seconds = max(self._member_round_trip_seconds, self._peers.get_majority_answer_seconds())
+        link_seconds = STALL_ROUND_TRIP_COUNT * round_trip_seconds
         return max(STALL_SECONDS + STALL_ANSWER_COUNT * self._get_answer_seconds(), link_seconds)
 
     def get_unjoinable_seconds(self) -> float:
@@ -83,9 +84,10 @@ class MemberTimeouts:
 
     async def retry_until_started(self, request: Callable[[], Awaitable[object]]) -> None:
         """Repeat `request` while it raises `EtcdError`, for as long as a member may take to start."""
+        link_seconds = JOIN_ROUND_TRIP_COUNT * self._member_round_trip_seconds
         seconds = compute_timeout(
             START_TIMEOUT_SECONDS,
-            self._estimate_lookup_seconds(),
+            self._estimate_lookup_seconds() + link_seconds,
             self._late_start_count,
             MAX_START_TIMEOUT_SECONDS,
         )

@@ -175,13 +175,25 @@ class Blobs:
         await _run_concurrently(load_blob, digests)
         return [contents[digest] for digest in digests]
 
-    async def ensure_chain(self, entry: LogEntry, known_index: int) -> None:
+    async def ensure_chain(self, entry: LogEntry, known_index: int, mirrored_index: int) -> None:
         """Store the blobs of `entry` and of each other stream's head, and the states that they build on.
 
         The log must have the ancestors of `entry`. The heads at `known_index` are already complete.
+        The other states and models after `mirrored_index` are stored if a peer has them: no open stream
+        needs those of a run that has ended, but a backup of this disk would list the run.
         """
         dependencies = filterfalse(self.is_lost, self._storage.log.list_dependencies(entry, known_index))
-        await self._ensure_files([*self._list_obtainable(entry), *dependencies], entry.index)
+        digests = [*self._list_obtainable(entry), *dependencies]
+        skipped_digests = self._list_skipped(mirrored_index, entry.index).difference(digests)
+
+        async def fetch_if_available(digest: str) -> None:
+            with suppress(DataUnavailableError):
+                await self._obtain_blob(digest)
+
+        async with open_task_group() as tasks:
+            if skipped_digests:
+                tasks.create_task(_run_concurrently(fetch_if_available, sorted(skipped_digests)))
+            await self._ensure_files(digests, entry.index)
 
     async def ensure_omitted_files(self, write: StagedWrite) -> None:
         """Store the blobs that the log entry in `write` names and `write` does not carry."""
@@ -200,7 +212,7 @@ class Blobs:
 
     async def verify_blobs(self, entry: LogEntry) -> None:
         """Return once this replica has an intact copy of each blob of `entry` that is not lost."""
-        await _run_concurrently(self._read_or_repair, self._list_obtainable(entry))
+        await self._require_blobs(self._read_or_repair, self._list_obtainable(entry))
 
     async def verify_files(self) -> None:
         """Delete each corrupt file, to fetch it again."""
@@ -337,6 +349,16 @@ class Blobs:
         } - self._files.digests
         return sorted(self._possibly_missing)
 
+    def _list_skipped(self, mirrored_index: int, index: int) -> set[str]:
+        """Return the missing states and models of the entries between `mirrored_index` and `index`."""
+        log, digests = self._storage.log, set[str]()
+        for summary in log.list_summaries(mirrored_index + 1, index):
+            digests.update(summary.blobs if summary.is_final else summary.permanent_blobs)
+            if summary.is_state_permanent or summary.stream not in log.open_streams:
+                digests.add(summary.state)
+        missing = (item for item in digests if item in log.retained_blobs and item not in self._files.digests)
+        return set(filterfalse(self.is_lost, missing))
+
     def _list_obtainable(self, entry: LogEntry) -> Sequence[str]:
         """Return the blobs of `entry`, without the lost ones if it is known to be committed."""
         is_confirmed = any(report.head_digest == entry.digest for report in self._peers.reports.values())
@@ -359,9 +381,23 @@ class Blobs:
     async def _ensure_files(self, digests: Sequence[str], index: int) -> None:
         for digest in digests:
             self._keep_until(digest, index)
-        await _run_concurrently(
+        await self._require_blobs(
             self._obtain_blob, (item for item in digests if item not in self._files.digests)
         )
+
+    async def _require_blobs(
+        self, load_blob: Callable[[str], Awaitable[object]], digests: Iterable[str]
+    ) -> None:
+        """Call `load_blob` for `digests`. Tolerate the absence of those that all replicas once lacked."""
+
+        async def require_blob(digest: str) -> None:
+            try:
+                await load_blob(digest)
+            except DataUnavailableError:
+                if digest not in self._stored_absent_digests or not self._is_committed(digest):
+                    raise
+
+        await _run_concurrently(require_blob, digests)
 
     def _keep_until(self, digest: str, index: int) -> None:
         self._pending_indexes[digest] = max(index, self._pending_indexes.get(digest, 0))
@@ -415,7 +451,7 @@ class Blobs:
             free_slot()
 
         async with (
-            self._window.open_slot(self._peers.get_current_round_trip(name)) as free_slot,
+            self._window.open_slot(partial(self._peers.get_latest_answer_seconds, name)) as free_slot,
             self._peers.open_transfer(name) as peer,
         ):
             await peer.read_blob(

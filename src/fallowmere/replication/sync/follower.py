@@ -8,9 +8,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import aclosing
 
-from fallowmere.concurrency import Signal
+from fallowmere.concurrency import Signal, open_task_group
 from fallowmere.events import log_event
 from fallowmere.replication.errors import DataUnavailableError, EtcdError, SupersededError, WatchGapError
+from fallowmere.replication.log.entry import LogEntry
 from fallowmere.replication.peers import RETRY_SECONDS
 from fallowmere.replication.ports import EtcdApi
 from fallowmere.replication.reports import Ancestor, Watermark
@@ -118,7 +119,9 @@ class Follower:
                 if head is not None:
                     previous = await self._history.read_mirrored_head()
                     await self._history.log_ancestors(head, previous, is_overridden)
-                    await self._blobs.ensure_chain(head, known_index=-1)
+                    # A starting replica fetches its whole archive before it serves.
+                    mirrored_index = head.index if is_first_load else previous.index if previous else -1
+                    await self._blobs.ensure_chain(head, -1, mirrored_index)
                     await self._blobs.verify_blobs(head)
             except DataUnavailableError as error:
                 self.is_blocked = True
@@ -153,11 +156,15 @@ class Follower:
             if (encoded := changes.get(HEAD_KEY)) is not None:
                 previous, head = head, self._decode_entry(encoded)
                 await self._history.log_ancestors(head, previous)
-        if head is not None and HEAD_KEY in final_values:
-            await self._blobs.wait_for_leader_transfer(head)
-            await self._blobs.ensure_chain(head, known_index)
-        final_values = await self._values.resolve_references(final_values, is_live=True)
+        async with open_task_group() as tasks:
+            if head is not None and HEAD_KEY in final_values:
+                tasks.create_task(self._store_chain(head, known_index))
+            final_values = await self._values.resolve_references(final_values, is_live=True)
         await self._blobs.store_staged_blobs()
         epoch = int(final_values.get(EPOCH_KEY) or epoch)
         position = Position(Watermark(self._generation, revision), epoch, head)
         await self._history.apply_changes(position, final_values)
+
+    async def _store_chain(self, head: LogEntry, known_index: int) -> None:
+        await self._blobs.wait_for_leader_transfer(head)
+        await self._blobs.ensure_chain(head, known_index, known_index)

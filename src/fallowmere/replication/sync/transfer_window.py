@@ -27,15 +27,16 @@ class TransferWindow:
         self._changes = Signal()
 
     @asynccontextmanager
-    async def open_slot(self, round_trip_seconds: float) -> AsyncIterator[Callable[[], None]]:
+    async def open_slot(self, get_round_trip: Callable[[], float]) -> AsyncIterator[Callable[[], None]]:
         """Wait for a free slot. Yield the function that frees it early, once the last byte has arrived."""
         await self._changes.wait_until(lambda: len(self._running) < self._max_count)
         token, start_time = object(), get_loop_time()
-        limit_seconds = compute_timeout(MIN_CONGESTED_SECONDS, TRANSFER_ROUND_TRIP_COUNT * round_trip_seconds)
 
         def free_slot() -> None:
             if token in self._running:
                 self._running.remove(token)
+                expected_seconds = TRANSFER_ROUND_TRIP_COUNT * get_round_trip()
+                limit_seconds = compute_timeout(MIN_CONGESTED_SECONDS, expected_seconds)
                 step = -1 if get_loop_time() - start_time > limit_seconds else 1
                 self._max_count = min(max(self._max_count + step, MIN_TRANSFER_COUNT), MAX_TRANSFER_COUNT)
                 self._changes.notify()
