@@ -36,8 +36,7 @@ A typical round in seconds, and in parentheses the round in which the leader was
 The second run of the widest round and the runs for memory had some of this entry's other fixes. With 5,000 banks, the loss cost 2 to 5 s more than the rounds around it in both versions, and 1,700 banks moved.
 The banks' processes shared the servers' cores, so no link was full, and that run cannot show what [the limit on whole views](bugs/whole-views-fill-the-link.md) gains.
 
-**Not run.** A round of 1,024 live banks with 10,000 columns, which has 49 GB of uploads. By reading, its checks can outlast three timeouts, after which the banks upload again under doubled ones. Nor packet loss at a long round trip:
-1.5 s of silence still leaves an aggregator out until its next report, and 3 s end its link.
+**Not run.** A round of 1,024 live banks with 10,000 columns, which has 49 GB of uploads. By reading, its checks can outlast three timeouts, after which the banks upload again under doubled ones. Nor [packet loss at a long round trip](bugs/lost-packet-ends-distant-link.md).
 
 ## Options for rounds on full links
 

@@ -5,7 +5,6 @@ import logging
 import random
 import socket
 import ssl
-import struct
 import time
 from contextlib import closing, suppress
 
@@ -21,7 +20,7 @@ from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.transport.backoff import Backoff
 from fallowmere.transport.client import create_session
 from fallowmere.transport.diagnosis import UplinkTimeoutError, diagnose_failure
-from fallowmere.transport.frames import MAX_FRAME_BYTES
+from fallowmere.transport.frames import MAX_FRAME_BYTES, read_round_trip
 from fallowmere.transport.identity import Role
 from fallowmere.transport.resolver import FallbackResolver
 from fallowmere.transport.routes import SESSION_PATH, WAIT_PARAMETER
@@ -41,7 +40,6 @@ MAX_LOST_UPLOAD_COUNT = 2
 MAX_LOST_BUDGET_SHARE = 0.1
 
 _TIMEOUT = aiohttp.ClientTimeout(connect=20.0, sock_read=20.0)
-_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 
 _logger = logging.getLogger(__name__)
 
@@ -100,9 +98,7 @@ class Endpoint:
             async with asyncio.timeout(timeout_seconds):
                 _, writer = await self._open_probe()
             with closing(writer):
-                option = socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size
-                tcp_info = writer.get_extra_info("socket").getsockopt(*option)
-            self.round_trip_seconds = _TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0] / 1e6
+                self.round_trip_seconds = read_round_trip(writer) or None
         except OSError as error:
             self._probe_timeout_count += isinstance(error, TimeoutError)
 

@@ -1,6 +1,7 @@
 """MessagePack messages as the binary frames of a WebSocket."""
 
 import struct
+from asyncio import StreamWriter
 from collections.abc import Iterator
 from socket import IPPROTO_TCP, TCP_INFO
 from typing import TypeVar
@@ -19,6 +20,8 @@ MAX_FRAME_BYTES = WRITE_CHUNK_BYTES + 1024
 UPLINK_COUNTS = struct.Struct("<QQ")
 # The fields `tcpi_bytes_acked` and `tcpi_bytes_received`.
 _TCP_INFO_BYTE_COUNTS = struct.Struct("120xQQ")
+# The field `tcpi_rtt`, in microseconds.
+_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 
 WebSocket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
 _Message = TypeVar("_Message")
@@ -53,11 +56,20 @@ def count_received_bytes(socket: WebSocket) -> int:
 
 def count_transferred_bytes(socket: WebSocket) -> tuple[int, int]:
     """Return the count of the bytes that the peer's kernel has acknowledged, and `count_received_bytes`."""
+    sent_count, received_count = _read_tcp_info(socket, _TCP_INFO_BYTE_COUNTS)
+    return sent_count, received_count
+
+
+def read_round_trip(socket: WebSocket | StreamWriter) -> float:
+    """Return the kernel's smoothed round trip in seconds, or 0 once the connection is closed."""
+    return _read_tcp_info(socket, _TCP_INFO_ROUND_TRIP)[0] / 1e6
+
+
+def _read_tcp_info(socket: WebSocket | StreamWriter, fields: struct.Struct) -> tuple[int, ...]:
     connection = socket.get_extra_info("socket")
     if connection is None or connection.fileno() < 0:
-        return 0, 0
-    tcp_info = connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO_BYTE_COUNTS.size)
-    return _TCP_INFO_BYTE_COUNTS.unpack(tcp_info)
+        return fields.unpack(bytes(fields.size))
+    return fields.unpack(connection.getsockopt(IPPROTO_TCP, TCP_INFO, fields.size))
 
 
 def split_chunks(buffer: Buffer, is_last: bool = True) -> Iterator[Chunk]:

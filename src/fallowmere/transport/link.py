@@ -7,9 +7,10 @@ import msgspec
 
 from fallowmere.concurrency import Signal, open_task_group, wait_for_event
 from fallowmere.protocol.membership import HEARTBEAT_SECONDS, LIVENESS_TIMEOUT_SECONDS
+from fallowmere.protocol.timeouts import compute_timeout
 from fallowmere.protocol.tree import MAX_PUSHED_SUM_BYTES
 from fallowmere.transport.frames import WebSocket as WebSocket
-from fallowmere.transport.frames import count_received_bytes, receive_frame, send_frame
+from fallowmere.transport.frames import count_received_bytes, read_round_trip, receive_frame, send_frame
 from fallowmere.transport.routes import Message
 
 LINK_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS
@@ -33,15 +34,17 @@ async def receive_message(
 ) -> Message:
     """Return the next message. Raise `ConnectionError`, or `TimeoutError` after `timeout_seconds` of silence.
 
-    `on_progress` is called while the bytes of a message arrive slowly.
+    `on_progress` is called while the bytes of a message arrive slowly. The time in which a lost packet is
+    sent again counts as such, and not as silence, so a distant peer gets that much longer.
     """
     decoder, silence_seconds = msgspec.msgpack.Decoder(message_type), 0.0
-    byte_count = count_received_bytes(socket)
+    byte_count, gap_seconds = count_received_bytes(socket), 0.0
     while silence_seconds < timeout_seconds:
         with suppress(TimeoutError):
             return await receive_frame(socket, decoder, PROGRESS_CHECK_SECONDS)
         previous_count, byte_count = byte_count, count_received_bytes(socket)
-        if byte_count > previous_count:
+        gap_seconds = 0.0 if byte_count > previous_count else gap_seconds + PROGRESS_CHECK_SECONDS
+        if gap_seconds <= compute_timeout(0.0, read_round_trip(socket)):
             silence_seconds = 0.0
             on_progress()
         else:
