@@ -21,7 +21,10 @@ Average precision over that of the true model, with three masked banks:
 
 Seed 101 gives 0.91. The count alone was not enough, because the server takes a round's rows for independent, so the prior grew only with the root of the burst size.
 
-**Cost.** Up to 13 ms at a bank, once in a run. The measured share is 0.81 to 0.95 on `ieee-100`, 0.96 to 1 on `ulb-100`, and at least 0.89 on data without bursts, so those runs do not change.
+**The first version caused a regression,** which an independent tester (a model) found: with two columns, list prices and hours, independent frauds formed groups too, and cost 2% to 8%.
+Such a group consists mostly of legitimate rows, so one with over twice as many of them as fraud labels is no burst.
+
+**Cost.** Up to 13 ms at a bank, once in a run, and a pass over 30,000 legitimate rows if it has groups. Even without that pass, the share is 0.81 to 0.95 on `ieee-100`, 0.96 to 1 on `ulb-100`, and at least 0.89 on generated banks, so those runs do not change.
 
 **Open.** A burst is not recognized if its rows differ much in a numeric column, if they are exactly equal, which cannot be told from discrete columns, or if the bank has far more than 8,000 fraud labels.
 A declared `time` still helps there.

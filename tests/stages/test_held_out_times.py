@@ -72,7 +72,7 @@ def test_independent_rows_have_no_bursts(column_count):
     for row_count in (0, 100, 3000):
         values = rng.standard_normal((row_count, column_count))
         for rows in (values, values.round(1), values > 0, np.exp(3 * values), np.tile(values[:, :1], 5)):
-            assert bursts.measure_event_share(rows.astype(np.float32)) == 1
+            assert bursts.measure_event_share(rows.astype(np.float32), rows[:0], 0) == 1
 
 
 @pytest.mark.parametrize("max_size", [4, 30])
@@ -80,7 +80,25 @@ def test_each_burst_counts_as_one_event(max_size):
     rng = np.random.default_rng(0)
     values = rng.standard_normal((200, 8)).repeat(rng.integers(1, max_size + 1, 200), axis=0)
     rows = rng.permutation(values + rng.normal(0, 0.05, values.shape))
-    assert bursts.measure_event_share(rows) == pytest.approx(200 / len(rows), rel=0.25)
+    missed = values[::2] + rng.normal(0, 0.05, values[::2].shape)
+    legitimate = np.vstack([missed, rng.standard_normal((20_000, 8))])
+    assert bursts.measure_event_share(rows, legitimate, 1) == pytest.approx(200 / len(rows), rel=0.25)
+
+
+@pytest.mark.parametrize("row_count", [10_000, 100_000])
+def test_list_prices_are_no_bursts(tmp_path, row_count):
+    def create_columns(rng, table_name, row_count):
+        prices, hours = rng.choice([5, 10, 20, 50, 100, 200], row_count), rng.integers(24, size=row_count)
+        labels = rng.random(row_count) < apply_sigmoid(-6.5 + 0.7 * np.log(prices) + (hours < 5))
+        return {"amount": prices * rng.normal(1, 0.01, row_count), "hour": hours, "label": labels}
+
+    directory = write_banks(
+        tmp_path / "data", create_columns, (row_count, 10, 10), numeric=("amount", "hour")
+    )
+    simulator = run_simulator(directory, 1)
+    assert (
+        bursts.estimate_event_share(simulator.clients["bank-0"].open_bank(simulator.get_model().scaling)) == 1
+    )
 
 
 def test_hours_are_held_out_whole_unless_the_times_are_coarse():
