@@ -46,7 +46,9 @@ The second made the amount constant at one bank of `handbook-2`, whose 14 truste
 moves the logits of the fraud labels by a deviation of 0.3, and that amount by 5.7, so the limit is now 1.
 
 **A week of the year with few trusted frauds** still gave new rows a ninth of their score. I had looked for evidence in the labels, but the values have it: under a year of history leaves a gap, here between weeks 5 and 42,
-and only a column that follows the calendar has new rows in it. If the scores are low at the lower edge of a gap, a value in it now counts as the median of the fraud labels. As with the limits, a wrong guess costs nothing.
+and new rows lie in it. If the scores are low at the lower edge of a gap and ordinary at the upper one, a value in it now counts as the upper edge, unless the trusted rows confirm the column.
+My first version used the median of the fraud labels without those conditions, because I believed that no other column has new rows in a gap. An independent tester (a model) showed that ages do:
+accounts that grew into a gap got ten times their probability. A wrong guess now gives such a row at most four times the mean score, and comes with the message below if the edge is under 40% of the mean.
 Exports have a new optional block, `range_gaps`.
 
 **No fix is possible for the last week or month that new rows share with the training table.** `test_column_that_may_be_a_month_or_a_trust_level_is_named` has two consortia with the same training tables: in one the

@@ -265,6 +265,23 @@ def test_only_a_column_that_ends_abruptly_is_limited():
     np.testing.assert_allclose(fit_limits(with_outliers, uniform[:500], slope=1), [1, 1], atol=0.01)
 
 
+@pytest.mark.parametrize(("old_logit", "trusted_row_count"), [(-6, 10), (-3.5, 5000)])
+def test_ages_that_grow_into_a_gap_keep_their_low_scores(tmp_path, old_logit, trusted_row_count):
+    """Either the accounts above the gap are as safe, or the trusted rows confirm the low scores below it."""
+
+    def compute_logits(ages):
+        return np.where(ages > 1000, old_logit, -6 + 4.5 * np.exp(-ages / 90))
+
+    def create_age_columns(rng, table_name, row_count):
+        ages = rng.choice(np.r_[1:366, 1100:1400], row_count)
+        return {"age": ages, "label": rng.random(row_count) < apply_sigmoid(compute_logits(ages))}
+
+    row_counts = (20_000, trusted_row_count, 5)
+    directory = write_banks(tmp_path / "data", create_age_columns, row_counts, numeric=("age",))
+    simulator = run_simulator(directory, 25)
+    assert RANGE_GAPS not in simulator.clients["bank-0"].personalize_model(simulator.get_model(), None)
+
+
 def test_only_a_cyclic_column_with_low_scores_below_its_gap_gets_one():
     def fit_gap(values, slope=1):
         rows = create_rows(values)
@@ -274,7 +291,7 @@ def test_only_a_cyclic_column_with_low_scores_below_its_gap_gets_one():
 
     rng = np.random.default_rng(0)
     weeks, amounts = rng.integers(42, 58, 5000) % 52 / 20, rng.lognormal(0, 0.2, 5000)
-    np.testing.assert_allclose(fit_gap(weeks), [5 / 20, 42 / 20, 44 / 20], atol=0.06)
+    np.testing.assert_allclose(fit_gap(weeks), [5 / 20, 42 / 20, 42 / 20], atol=0.002)
     assert not fit_gap(weeks, slope=-1).any()
     for values in (amounts, amounts * (weeks > 1), weeks > 1, np.log1p(rng.poisson(1, 5000))):
         assert not fit_gap(values).any()

@@ -116,6 +116,9 @@ def _examine_columns(bank: BankData, compute_logits: LogitFunction) -> tuple[Arr
     }
     suspects = np.flatnonzero(ends.score_ratios < LOW_END_SCORE_RATIO).tolist()
     blocks, undecided = _fix_columns(blocks, suspects, train, trusted, compute_logits)
+    blocks[RANGE_GAPS] = (
+        ends.gaps.reshape(3, -1) * np.isin(np.arange(len(ends.score_ratios)), undecided)
+    ).ravel()
     return blocks, [
         f"The scores fall to {ratio:.0%} of their mean where the values of {schema.numeric[index]!r} end, "
         "and too few trusted frauds confirm that. If this column follows the calendar, the cause is late "

@@ -6,8 +6,8 @@ newest frauds have not been reported yet. Then it is the value at which the mean
 A column that does not grow never exceeds its limit, so its scores do not change.
 
 A cyclic column, such as the week of the year, has its newest values below a gap instead of at its end. If the
-scores are low there, a value in the gap counts as a typical one of the fraud labels. Any other column has no
-new rows in a gap either.
+scores are low there and ordinary above the gap, where its oldest values are, a value in the gap counts as the
+first one above it. An age can grow into a gap too, so the caller drops a gap that trusted rows confirm.
 """
 
 from collections.abc import Callable
@@ -33,6 +33,7 @@ MAX_OUTLIER_FRAUD_SHARE = (
 )
 ROUNDING_MARGIN = 1e-3
 MIN_SCORE_RATIO, LOW_END_SCORE_RATIO = 0.9, 0.7
+MAX_OLDEST_SCORE_RATIO = 4.0  # That of rows with final labels, if three quarters of all labels are missing.
 MIN_MISSING_COUNT = 20
 # A gap is this many times as wide as the steps between the distinct values beside it, and this share of the
 # column's range. Each side has at least the last share of the rows.
@@ -87,9 +88,12 @@ def fit_range_limits(
         values = np.sort(select_values(legitimate.numeric, index))
         fraud_values = select_values(frauds.numeric, index)
         gap = _find_gap(values, fraud_values)
-        if gap and (score_ratio := compute_score_ratio(index, gap[0])) < LOW_END_SCORE_RATIO:
-            median = np.quantile(fraud_values, 0.5, method="lower")
-            gaps[:, index] = gap[0] + ROUNDING_MARGIN, gap[1] - ROUNDING_MARGIN, median
+        if (
+            gap
+            and (score_ratio := compute_score_ratio(index, gap[0])) < LOW_END_SCORE_RATIO
+            and LOW_END_SCORE_RATIO < compute_score_ratio(index, gap[1]) < MAX_OLDEST_SCORE_RATIO
+        ):
+            gaps[:, index] = gap[0] + ROUNDING_MARGIN, gap[1] - ROUNDING_MARGIN, gap[1]
             score_ratios[index] = score_ratio
         if (limit := _find_limit(values, fraud_values)) is None:
             continue
@@ -107,7 +111,7 @@ def fit_range_limits(
 def _find_gap(values: Vector, fraud_values: Vector) -> tuple[float, float] | None:
     """Return the neighbors of the widest gap in the sorted `values`, or None if it is ordinary."""
     margin = round(MIN_SIDE_SHARE * len(values))
-    if len(values) < MIN_ROW_COUNT or not len(fraud_values):
+    if len(values) < MIN_ROW_COUNT:
         return None
     inner = values[margin:-margin]
     index = int(np.diff(inner).argmax())
