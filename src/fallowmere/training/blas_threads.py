@@ -17,7 +17,9 @@ def limit_blas_threads(controller: ThreadpoolController) -> Iterator[None]:
     """Limit the libraries of `controller` until the last of all concurrent blocks has ended."""
     with _lock:
         if controller not in _limited_controllers:
-            _limits.enter_context(controller.limit(limits=1, user_api="blas"))
+            _limits.callback(_release_control, controller)
+            _limits.callback(controller.limit(limits=1, user_api="blas").restore_original_limits)
+            _release_control(controller)
             _limited_controllers.add(controller)
         _active_blocks.append(controller)
     try:
@@ -28,3 +30,12 @@ def limit_blas_threads(controller: ThreadpoolController) -> Iterator[None]:
             if not _active_blocks:
                 _limits.close()
                 _limited_controllers.clear()
+
+
+def _release_control(controller: ThreadpoolController) -> None:
+    """Let any thread set the next limit.
+
+    threadpoolctl 3.8 ignores all threads but the first that sets one, until that leaves a `with` block.
+    """
+    with controller.limit():
+        pass
