@@ -39,7 +39,7 @@ Night rows now get 0.65-1.3 times their frauds, and both sizes and the channels 
 **Open.**
 
 - With 96% false fraud labels and errors in every source, night rows still get 1.2 to 2.2 times their share in masked runs (seeds 0, 100 and 101), at an AP of 0.95 to 0.97.
-  Holding the private intercepts at their prior in the first rounds made that worse, 2.0 for 1.2. A source that is bad at one bank had [another cause](private-head-learns-label-errors.md).
+  Holding the private intercepts at their prior in the first rounds made that worse, 2.0 for 1.2. A source that is bad at one bank has [another cause](private-head-learns-label-errors.md).
 - If legitimate rows name no source, a gradual dependence on the amount gives one size half of its frauds.
 - False labels that are confined to one channel, while legitimate rows name no source, give AP 0.5-0.8. The
   false-positive logits do not read the segment. A source of only false labels, with 90% of all, gives 0.7-0.97.

@@ -1,4 +1,4 @@
-# A private head learned the label errors of its bank as frauds
+# A private head learned the label errors of its bank as frauds (open)
 
 **Found by.** An independent tester (a model), as one case of [confused classes](latent-classes-confused.md).
 
@@ -7,15 +7,17 @@
 **Cause.** The false-positive logits are shared, so only the private head can fit an error that one bank has. The shared model was right: with the shared head, those rows got 0.9 to 1.3 times their frauds.
 All earlier attempts had tuned the shared model. The bank's 16 to 22 trusted frauds preferred the shared head by 15 to 26 nats, but the final fit of a head read only noisy rows.
 
-**Fix.** From revision 6 on, a bank scores with the shared head, and says so, if its trusted rows prefer that by 5 nats (`models/fraud/head_check.py`). Each head gets a free scale, so inverted or random trusted labels do not decide.
-With trees, the night rows of seeds 100 and 101 get 0.97 and 1.09 times their frauds. The average precision of that bank and the next is 0.98 of the true model's, from 0.79 and 0.96 without trees.
+**What failed.** An independent tester (a model) broke both attempts.
 
-**The first version caused a regression,** which an independent tester (a model) found. A real pattern of one bank that is newer than its trusted rows is also refuted by them, and dropping the head halved that bank's average precision.
-Now the labels must agree: a source that reports the shared head's surest frauds must have under a fifth of that share among the labels that the private head raises most. A bank with one source,
-or whose sources label different rows, always keeps its head. The bad bank of seeds 100 to 103 still loses it.
+| Attempt | Gain | Regression |
+| --- | --- | --- |
+| Score with the shared head if the trusted rows prefer it by 5 nats (`64b935ee`) | With trees, the night rows got 0.97 and 1.09 times their frauds | Trusted rows also refute a real pattern that is newer than they are. That bank's average precision fell from 0.203 to 0.095. |
+| Only if one source also lacks the pattern (`11c33e4c`) | The same | The same, if only chargebacks report the new pattern, which is usual |
 
-**Cost.** One pass over the trusted rows for each head. A bank whose head is refuted also loses what that head had right. None of 120 banks of `real-typical-101` had its head refuted.
+**The labels cannot decide it.** A source's errors at one bank, and a real pattern that only this source reports and that began after the trusted rows, give the same labels in both tables, and need opposite scores.
+The loss from either wrong choice is about half of the bank's average precision. So the head stays, as before, and from revision 6 on the bank gets a warning with both causes (`models/fraud/head_check.py`).
+None of 120 banks of `real-typical-101` met its condition. It needs about ten trusted frauds, and costs one pass over the trusted rows.
 
-**Open.** It needs about ten trusted frauds, and a source without the error. A real pattern is still dropped if it is newer than the trusted rows and one source does not report it, or not yet. The comparison of versions and the trees' targets still use the private head.
+**Not tried.** With a declared `time`, trusted rows that are as recent as the training rows would make the first attempt safe. The index does not keep their times.
 
-**Test.** `test_private_head_does_not_keep_the_label_errors_of_its_bank` and `test_private_head_keeps_a_real_pattern_that_is_newer_than_the_trusted_rows`. The older test of this case allows 30% on about 50 frauds. It got 36% with one of three roundings, and so stays an expected failure.
+**Tests.** `test_pattern_that_the_trusted_rows_lack_is_kept_with_a_warning`, and the expected failure `test_private_head_does_not_keep_the_label_errors_of_its_bank`.

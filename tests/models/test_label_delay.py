@@ -92,6 +92,16 @@ def test_undeclared_week_does_not_lower_the_scores_with_few_trusted_frauds(tmp_p
     )
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/late-labels-collapse-scores.md")
+def test_month_that_new_rows_share_does_not_lower_the_scores_with_few_trusted_frauds(tmp_path):
+    directory = write_banks(
+        tmp_path / "data", create_columns, (20_000, 20, 3000), numeric=("amount", "month")
+    )
+    _, scores = score_test_rows(run_simulator(directory, 25), directory, "bank-0")
+    is_shared = read_test_column(directory, "month") == 2
+    assert scores[is_shared].sum() > 0.7 * read_test_column(directory, "probability")[is_shared].sum()
+
+
 @pytest.mark.parametrize(
     ("is_late", "trusted_row_count", "is_named"),
     [(True, 20, True), (False, 20, True), (False, 6000, False)],

@@ -47,11 +47,11 @@ def test_errors_of_the_preferred_source_are_not_learned_as_frauds(tmp_path, has_
     assert_groups_are_calibrated(write_night_errors(tmp_path, has_swapped_sources), 1, 0.9)
 
 
-def test_private_head_does_not_keep_the_label_errors_of_its_bank(tmp_path, caplog):
+@CONFUSED
+def test_private_head_does_not_keep_the_label_errors_of_its_bank(tmp_path):
     directory = write_night_errors(tmp_path, has_swapped_sources=True)
     simulator = run_simulator(directory, is_masked=True)
     for bank_id in ("bank-1", "bank-0"):
-        assert "the scores use the shared head" not in caplog.text  # Only the last bank may need that.
         _, scores = score_test_rows(simulator, directory, bank_id)
         is_night = read_test_column(directory, "n1", bank_id) > 1.3
         assert scores[is_night].mean() < 2.5 * scores[~is_night].mean()  # The private head gives 20 times.
@@ -120,7 +120,8 @@ def test_each_channel_and_amount_range_is_calibrated(tmp_path, compute_columns, 
 
 
 @pytest.mark.parametrize("source_count", [1, 3])
-def test_private_head_keeps_a_real_pattern_that_is_newer_than_the_trusted_rows(tmp_path, source_count):
+def test_pattern_that_the_trusted_rows_lack_is_kept_with_a_warning(tmp_path, caplog, source_count):
+    """It is real and newer than the trusted rows. Errors of the sources would give the same two tables."""
     table_indices = itertools.count()
 
     def create_columns(rng, table_name, row_count):
@@ -133,6 +134,10 @@ def test_private_head_keeps_a_real_pattern_that_is_newer_than_the_trusted_rows(t
     directory = write_banks(
         tmp_path / "data", create_columns, (20_000, 5000, 5000), numeric=("amount", "hour")
     )
-    _, scores = score_test_rows(run_simulator(directory, 30, is_masked=True), directory, "bank-0")
+    simulator = run_simulator(directory, 30, is_masked=True)
+    score_test_rows(simulator, directory, "bank-1")
+    assert "contradict a pattern" not in caplog.text
+    _, scores = score_test_rows(simulator, directory, "bank-0")
+    assert "contradict a pattern" in caplog.text
     is_night = read_test_column(directory, "hour") > 1.3
     assert scores[is_night].mean() > 5 * scores[~is_night].mean()

@@ -85,6 +85,12 @@ def test_each_burst_counts_as_one_event(max_size):
     assert bursts.measure_event_share(rows, legitimate, 1) == pytest.approx(200 / len(rows), rel=0.25)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bursts-counted-as-frauds.md")
+def test_burst_of_equal_rows_counts_as_one_event():
+    rows = np.random.default_rng(0).standard_normal((200, 8)).repeat(BURST_SIZE, axis=0)
+    assert bursts.measure_event_share(rows, rows[:0], 0) < 0.5
+
+
 @pytest.mark.parametrize("row_count", [10_000, 100_000])
 def test_list_prices_are_no_bursts(tmp_path, row_count):
     def create_columns(rng, table_name, row_count):

@@ -30,7 +30,7 @@ from fallowmere.models.base_rate import compute_odds_shrinkage
 from fallowmere.models.fraud.correction_shift import compute_correction_shift
 from fallowmere.models.fraud.encoded_rows import EncodedRows, TreeTerm, list_chunks
 from fallowmere.models.fraud.fit import PrivateFit, fit_private
-from fallowmere.models.fraud.head_check import is_private_head_refuted, is_source_specific
+from fallowmere.models.fraud.head_check import is_private_head_refuted
 from fallowmere.models.fraud.inner import get_log_rate_ratio
 from fallowmere.models.fraud.members import EnsembleObjective, list_member_inputs
 from fallowmere.models.fraud.network import Network
@@ -91,7 +91,7 @@ class FraudProblem(StratifiedProblem):
     ) -> tuple[NoisyRows, EncodedRows, PrivateFit]:
         """Fit the private parameters to the network, on many more rows than a round has.
 
-        If the trusted rows refute the private head, the result has only the intercepts.
+        If the trusted rows refute the private head, the bank gets a warning.
         """
         counts, train = FINAL_ROW_COUNTS[context.head], self.bank.train
         rates = compute_source_rates(train, context.weighting, context.offset_means, counts[0])
@@ -99,12 +99,12 @@ class FraudProblem(StratifiedProblem):
         rows, fit = self.fit_sample(sample, point, context)
         if context.head == "local" and context.revision > FIFTH_REVISION:
             trusted = EncodedRows(self.network, self.bank.trusted.read(MAX_CALIBRATION_ROWS), context.tables)
-            if is_private_head_refuted(trusted, fit, point) and is_source_specific(sample, rows, fit, point):
+            if is_private_head_refuted(trusted, fit, point):
                 _logger.warning(
-                    "warning: the scores use the shared head, because the trusted rows contradict what this "
-                    "bank's training labels add to it. A label source may have errors of its own here."
+                    "warning: the trusted rows contradict a pattern that the head learned from this bank's "
+                    "training labels. Unless it is newer than the trusted rows, a label source has errors at "
+                    "this bank, and rows with that pattern get far too high scores."
                 )
-                rows, fit = self.fit_sample(sample, point, replace(context, head="global"))
         return sample, rows, fit
 
     def fit_sample(
