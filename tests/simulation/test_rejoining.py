@@ -245,3 +245,24 @@ def test_majority_commits_if_the_newest_disk_has_a_newer_etcd(newer_count):
             await wait_until(lambda: "runs etcd 3.5" in (get_status(older).wait_reason or ""))
 
     check_scenario(inject_faults)
+
+
+def test_follower_that_returns_from_a_partition_keeps_its_member():
+    """Its removal would block the Raft leader, whose stream to it is full."""
+
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        replicas.links.long_delay_rate = 0.0
+        *others, follower = get_machines(replicas)
+        member = replicas.etcd.running[follower.name]
+        for other in others:
+            for direction in itertools.permutations((follower.name, other.name)):
+                replicas.links.block_link(*direction, 9.0)
+        await wait_until(lambda: get_status(follower).report.phase is Phase.STALLED)
+        replicas.etcd.pause_member(follower.name, 10.0)
+        await asyncio.sleep(10.0)
+        await workload.wait_for_recovery()
+        assert member.is_running
+
+    check_scenario(inject_faults, 2)

@@ -1,6 +1,7 @@
 """Starts, follows and replaces one replica's etcd member, as the gate decides."""
 
 import asyncio
+import math
 import random
 from collections.abc import Callable, Set
 from contextlib import suppress
@@ -274,13 +275,22 @@ class Supervisor:
             await asyncio.sleep(STABLE_POLL_SECONDS)
 
     async def _raise_when_superseded(self, generation: int, serving_name: str | None) -> None:
+        reconnect_deadline = math.inf
+
         def is_superseded() -> bool:
+            nonlocal reconnect_deadline
             if self._storage.state.promised_generation > generation:
                 return True
             decision = self._decide_start()
+            is_same_generation = isinstance(decision, Join) and decision.generation == generation
             if self.phase is Phase.JOINING:
-                is_same_generation = isinstance(decision, Join) and decision.generation == generation
                 return not (is_same_generation and serving_name and self._peers.is_serving(serving_name))
+            has_leader = any(report.sees_leader for report in self._peers.reports.values())
+            if self.phase is Phase.STALLED and is_same_generation and has_leader:
+                deadline = get_loop_time() + self._timeouts.get_reconnect_seconds()
+                reconnect_deadline = min(reconnect_deadline, deadline)
+                return get_loop_time() > reconnect_deadline
+            reconnect_deadline = math.inf
             is_kept = isinstance(decision, Wait) and not decision.stops_member
             return self.phase not in (Phase.SEEDING, Phase.WAITING) and not is_kept
 

@@ -20,6 +20,8 @@ STALL_SECONDS = 3.0
 STALL_ANSWER_COUNT = 8
 # The turns of five candidates, each of four round trips.
 STALL_ROUND_TRIP_COUNT = 20
+# The Raft leader takes up to 10 s to close a blocked stream, and a removal of that member blocks it too.
+RECONNECT_SECONDS = 12.0
 UNJOINABLE_SECONDS = 10.0
 MAX_UNJOINABLE_SECONDS = 160.0
 # A new member connects to each other member in turn, several times.
@@ -48,6 +50,10 @@ class MemberTimeouts:
         round_trip_seconds = max(self._member_round_trip_seconds, self._peers.get_majority_answer_seconds())
         link_seconds = STALL_ROUND_TRIP_COUNT * round_trip_seconds
         return max(STALL_SECONDS + STALL_ANSWER_COUNT * self._get_answer_seconds(), link_seconds)
+
+    def get_reconnect_seconds(self) -> float:
+        """Return for how long a stalled member is kept once its replica reaches others that commit."""
+        return RECONNECT_SECONDS + JOIN_ROUND_TRIP_COUNT * self._peers.get_majority_answer_seconds()
 
     def get_unjoinable_seconds(self) -> float:
         """Return for how long a generation waits for a majority after a replica has failed to join it."""
