@@ -266,3 +266,21 @@ def test_follower_that_returns_from_a_partition_keeps_its_member():
         assert member.is_running
 
     check_scenario(inject_faults, 2)
+
+
+@pytest.mark.xfail(
+    reason="a cluster refuses members with an older etcd than its seed", raises=AssertionError, strict=True
+)
+def test_minority_with_an_older_etcd_rejoins():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        workload.is_paused = True
+        *_, older = get_machines(replicas)
+        replicas.etcd.running[older.name].cluster.version = (3, 5)
+        await replicas.kill_replica(older.name)
+        replicas.start_replica(older.name)
+        await asyncio.sleep(20.0)
+        assert get_status(older).report.phase is Phase.SERVING
+        workload.is_paused = False
+
+    check_scenario(inject_faults, 1)
