@@ -149,6 +149,13 @@ def test_log_that_lost_its_end_to_a_power_loss(run):
     assert_audit(run, 0, "does not cover: round 2 of bank-0000, round 3 of bank-0000\n")
 
 
+def test_receipts_that_a_power_loss_has_removed_are_named(run):
+    for directory in run.glob("aggregators/*"):
+        events = load_events(directory)
+        store_events(directory / "events.jsonl", [event for event in events if event.get("round") != 2])
+    assert_audit(run, 0, "has the receipt of a payload: round 2\n")
+
+
 def test_separate_machines_with_unrelated_clocks(run):
     for index, directory in enumerate(sorted([*run.glob("clients/*"), *run.glob("coordinators/*")])):
         events = load_events(directory)

@@ -298,3 +298,18 @@ def test_promotion_is_checked_against_the_metrics_of_its_run(service, directory)
     assert not audit_promotion(first["model"], -0.05)
     assert "found it worse" in audit_promotion(first["model"], -0.2)
     assert "not current when the run began" in audit_promotion("0" * 64, 0.2)
+
+
+def test_expired_run_is_not_recomputed_and_leaves_the_verdict_conclusive(service, directory, monkeypatch):
+    head = get_record(directory, service.runs["child"], -1)
+    records = read_commits(directory / REPLICA)[0]
+    kept_blobs = {
+        *head.blobs,
+        *(blob for item in records if item.run_id != head.run_id for blob in item.blobs),
+    }
+    for digest in {blob for record in records for blob in record.blobs} - kept_blobs:
+        (directory / REPLICA / "blobs" / digest).unlink(missing_ok=True)
+    monkeypatch.setattr(
+        "fallowmere.audit.durability.read_expired_rounds", lambda _: {head.run_id: head.round}
+    )
+    assert api.audit_run(directory).verdict is api.Verdict.HELD

@@ -83,11 +83,12 @@ def check_blobs(
     settings: SettingsHistory,
     round_count: int | None,
     findings: Findings,
-) -> None:
+) -> bool:
     """Hash every copy of the blobs that were retained, and of the states and models that are kept for good.
 
     A minority of copies may be missing after a fault, until it is repaired. That is a violation only if no
-    copy is left, or if a majority has logged the latest round without having its blobs.
+    copy is left, or if a majority has logged the latest round without having its blobs. Return whether
+    the run has expired, and lacks states for that reason.
     """
     head_round = len(chain.records) - 1
     rounds_by_blob, retained_rounds = {}, set(settings.list_retained_rounds(head_round))
@@ -107,10 +108,11 @@ def check_blobs(
         ]
         for digest in rounds_by_blob
     }
+    is_expired = False
     # The expiry precedes the deletion, so it is read later.
     if any(lacking_names.values()) and _may_have_expired(chain, replica_directories, settings, round_count):
         kept_rounds = models | dict.fromkeys(chain.records[-1].blobs, head_round)
-        if any(names for digest, names in lacking_names.items() if digest not in kept_rounds):
+        if is_expired := any(names for digest, names in lacking_names.items() if digest not in kept_rounds):
             findings.add_gap("the states of a finished run, which retention.finished_runs may have deleted")
             rounds_by_blob = kept_rounds
     has_all_directories = all(
@@ -151,3 +153,4 @@ def check_blobs(
                 )
         elif copy_count < len(lacking):
             findings.add_gap("blobs are intact on a minority only", f"round {round_number}")
+    return is_expired

@@ -10,6 +10,7 @@ from fallowmere.audit.budget import check_peak
 from fallowmere.audit.event_logs import NodeLog, ProcessLog, RevocationsLearned, UploadAccepted
 from fallowmere.audit.report import Findings
 from fallowmere.audit.settings_history import Budget, BudgetLookup, SettingsHistory
+from fallowmere.protocol.records import CommitRecord
 
 
 class _Receipt(NamedTuple):
@@ -52,6 +53,13 @@ class ReceiptChecker:
                     findings.add_violation(
                         f"{bank} had two different payloads accepted for round {round_number}"
                     )
+
+    def check_coverage(self, records: Iterable[CommitRecord], findings: Findings) -> None:
+        """Name the rounds with a merged payload whose receipt no log has, as after a power loss."""
+        digests = {receipt.upload.digest for receipts in self._receipts.values() for receipt in receipts}
+        for record in records:
+            if any(entry.digest not in digests for entry in record.contributions):
+                findings.add_gap("no aggregator's log has the receipt of a payload", f"round {record.round}")
 
     def get_round_before(self, bank: str, process: ProcessLog) -> int:
         """Return the highest round that `bank` had provably seen when its `process` began."""

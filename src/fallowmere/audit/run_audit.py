@@ -105,7 +105,7 @@ class RunAudit:
         directories = deployment.layout.get_role_directory(Role.COORDINATOR).glob("*/")
         check_acknowledgements(chain, logs, [path.name for path in directories], findings[Promise.DURABILITY])
         durability.check_commits(chain, leaders, findings[Promise.DURABILITY])
-        durability.check_blobs(
+        is_expired = durability.check_blobs(
             chain,
             deployment.replica_directories,
             settings,
@@ -123,7 +123,11 @@ class RunAudit:
         )
         check_promotions(records, leaders.promotions, findings[Promise.AT_MOST_ONCE])
         self._check_banks(leaders)
-        self._replay_rounds(leaders)
+        if is_expired and self.config.retention.payloads:
+            description = "not recomputed, because retention.finished_runs may have deleted the states"
+            findings[Promise.AT_MOST_ONCE].add_gap(description, "all rounds")
+        else:
+            self._replay_rounds(leaders)
 
     def _get_quorum(self, round_number: int) -> int:
         """Return the quorum of a round. It may have changed since the round before it, at a restart."""
@@ -139,6 +143,7 @@ class RunAudit:
         aggregator_logs = (node.read_runs(*self.event_names) for node in deployment.aggregators.values())
         receipts = ReceiptChecker(aggregator_logs, self.settings)
         receipts.check_payloads(findings[Promise.AT_MOST_ONCE])
+        receipts.check_coverage(chain.records, findings[Promise.AT_MOST_ONCE])
         for bank in sorted(contributions.merged):
             if bank not in deployment.banks or not deployment.banks[bank].event_count:
                 for promise in BANK_PROMISES:
