@@ -175,8 +175,11 @@ def check_current_exports(record: Record) -> Iterator[str]:
         for bank in healed["following_banks"]:
             if exports[bank, model["name"]][-1:] != [_get_current_run(model, "run_id")]:
                 yield f"{bank} did not end with the current version of {model['name']}"
-    has_rollback = record.select_events("command", name="model rollback")
-    if has_rollback and all(
+    # With `--service` the operator pauses a run, and must reach its rollback. `--trees` has neither.
+    needs_rollback = any(
+        record.select_events("command", name=name) for name in ("run pause", "model rollback")
+    )
+    if needs_rollback and all(
         len(set(runs)) == len(runs) for (_, name), runs in exports.items() if name == MODEL_NAME
     ):
         yield "no bank returned to an earlier version"
