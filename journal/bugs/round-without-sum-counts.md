@@ -48,13 +48,21 @@ so one that is in no mirror has no sum. The first leader deletes it, and the rou
 **A restore gave the open round a second sum.** The first fix retried every round without a stored seal, also after a restore that had lost its seal. The seed now counts the disks that are copies of another
 replica's, and empty ones under the override. Unless a majority has its own, the open round is skipped, as in 8324d74. My first version counted empty disks without the override too; the simulation showed a skip after one wiped disk beside a replica that had never joined.
 
+An independent tester (a model) still got two sums from a single coordinator's backup, from each replica's own, and from one of 8324d74, whose mirrors name no owner. The inode check that guards the revocations now also marks the
+replica as a copy, and `inodes.json` is renewed only once it has caught up (`test_lost_rounds_are_reported_and_the_next_run_passes_the_audit`). Moving a majority's directories to other disks therefore costs one empty record.
+
+Another tester (a model) found that a replica which outlived a reboot of the others refused the adopted seal, because it had the secret of the old history in memory. It now reads the secret again
+(`test_holder_that_outlives_a_reboot_of_the_others_releases_the_adopted_seal`).
+
+In a record of 20 reboots under load, with 403 merged rounds, 38 rounds were retried and none was committed empty.
+
 **What remains.** An empty record changes no model, and counts only towards the limit of 1,000 rounds. It is still committed in these cases.
 
-- The round may have a sum that must not or cannot be merged: its stored seal has a bank that was revoked since, lacks a raised quorum or has lost its keys, a restore may have lost the seal, or the disks that would tell are missing.
+- The round may have a sum that must not or cannot be merged: its stored seal has a bank that was revoked since, lacks a raised quorum or has lost its keys, a restore may have lost the seal, or the disks that would tell are missing or in the middle of a recovery.
   A retry would be the round's second sum, so the two promises exclude each other.
 - Its layout is too small for a grown cohort. The layout is part of the committed state, so only a commit can change it.
 
-A rollback that no server can tell from a reboot can give the open round's number a second sum, of new uploads under a new secret: a snapshot of whole disks, or each replica's own backup. For a minority, that takes a
+A rollback that no server can tell from a reboot can give the open round's number a second sum, of new uploads under a new secret: a snapshot of whole disks. For a minority, that takes a
 reboot of the others between the seal and its commit, and an old disk from within that round or a holder that has released before the others had the seal in their mirrors.
 
 **Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6. A release waits for the holder's mirror, and the first leader after a reboot makes one more write.

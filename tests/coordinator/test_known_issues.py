@@ -37,7 +37,7 @@ def test_round_whose_seal_has_a_revoked_member_is_retried():
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason=REASON)
 def test_restore_that_looks_like_a_reboot_gives_no_round_a_second_sum():
-    for seed in range(8):
+    for seed in range(30):
         rng = random.Random(seed)
         scenario = dataclasses.replace(draw_service_scenario(rng, ("restore_replicas",)), replica_count=1)
         (world := ServiceWorld(scenario, rng)).run_checks(seed, {})

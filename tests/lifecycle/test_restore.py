@@ -19,7 +19,8 @@ async def test_lost_rounds_are_reported_and_the_next_run_passes_the_audit(consor
     shutil.copytree(tmp_path / "backup-3", coordinator_state)
 
     consortium.start_members(*consortium.servers, *consortium.banks)
-    message = "the coordinators are at round 3, but this bank has seen round 6"
+    # The round that was open in the backup may have had a sum, so it is committed as skipped.
+    message = "the coordinators are at round 4, but this bank has seen round 6"
     await consortium.wait_until(
         lambda: all(message in consortium.read_output(bank) for bank in consortium.banks)
     )
@@ -29,7 +30,7 @@ async def test_lost_rounds_are_reported_and_the_next_run_passes_the_audit(consor
             await asyncio.sleep(1)
             _, status = await consortium.fetch_status()
     assert "lost rounds" in status["progress"]
-    assert "at round 3" in status["explanation"]
+    assert "at round 4" in status["explanation"]
     assert "up to 6" in status["explanation"]
     assert {bank["state"] for bank in status["banks"]} == {"ahead"}
 

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fallowmere.concurrency import open_task_group
 from fallowmere.coordinator.masking.holder import LocalHolder
@@ -55,6 +56,16 @@ async def create_holder(index, stored_seals):
 
 def create_request(seal, acknowledgers=(0, 1), accepts_key=True):
     return MaskRequest(REFERENCE, ReleaseRequest(seal.digest, 0, frozenset(acknowledgers)), accepts_key)
+
+
+async def test_holder_that_outlives_a_reboot_of_the_others_releases_the_adopted_seal():
+    holder, adopted = await create_holder(1, [SEAL]), replace(SECRET, history_id="next")
+
+    async def wait_for_value(find_value, is_mirrored):
+        return find_value(encode_secret(adopted) | encode_seal(SEAL, CONTEXT.run_id)[0])
+
+    holder._replica.wait_for_value, holder._replica.get_history_id = wait_for_value, lambda: "next"
+    assert isinstance(await holder.release_masks(create_request(SEAL)), Release)
 
 
 async def test_key_reveals_the_sums_of_its_own_preparation():

@@ -97,7 +97,7 @@ class RevocationRecovery:
         self._required_count = 1 if force_recovery else len(self._urls) // 2 + 1
         self._host_copy_path = get_host_copy_path(node)
         self._inode_path = node.state_directory / INODE_FILE_NAME
-        self.is_waiting = self._inode_path.exists() and is_copy(
+        self.is_waiting = self._is_copy = self._inode_path.exists() and is_copy(
             node.state_directory, self._inode_path.read_bytes()
         )
         self._is_complete = self._inode_path.exists() and not self.is_waiting
@@ -121,10 +121,6 @@ class RevocationRecovery:
         self._node.revocations.add(serials)
         self.is_waiting, self._is_complete = False, True
         self._write_host_copy()
-        try:
-            _update_file(self._inode_path, self._read_inodes())
-        except OSError as error:
-            log_event("revocations_not_stored", error=str(error))
 
     async def run_replica(self, replica: Replica) -> None:
         """Run `replica` until cancelled. If the state directory is a copy, first complete the list."""
@@ -133,7 +129,7 @@ class RevocationRecovery:
         async with open_task_group() as group:
             group.create_task(self._store_current_list())
             group.create_task(self._send_list())
-            await replica.run()
+            await replica.run(self._is_copy)
 
     async def _collect_lists(self) -> None:
         reports: dict[str, RevocationReport] = {}
@@ -161,6 +157,11 @@ class RevocationRecovery:
     async def _store_current_list(self) -> None:
         await self._node.revocations.wait_until_current(None)
         self.accept_complete_list(self._node.revocations.serials)
+        # Until the replica has caught up, a restart must see again that the directory is a copy.
+        try:
+            _update_file(self._inode_path, self._read_inodes())
+        except OSError as error:
+            log_event("revocations_not_stored", error=str(error))
 
     async def _send_list(self) -> None:
         """Tell the leader the revocations that only this host may know."""

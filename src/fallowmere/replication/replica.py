@@ -69,12 +69,17 @@ class Replica:
         self._signal = Signal()
         self._components: ReplicaComponents | None = None
 
-    async def run(self) -> None:
-        """Take part in the replication until cancelled. Raise `StorageError` if the disk fails."""
+    async def run(self, is_copy: bool = False) -> None:
+        """Take part in the replication until cancelled. Raise `StorageError` if the disk fails.
+
+        Args:
+            is_copy: The state directory is known to be a copy, such as a restored backup.
+        """
         async with self._open_environment() as environment:
             components = ReplicaComponents(environment, self._signal)
             await components.history.load_revocations()
             await components.history.load_resident_digests()
+            components.history.is_copy |= is_copy
             await components.history.verify_tail()
             if self._force_recovery:
                 log_event("recovery_forced", watermark=components.get_report().watermark)

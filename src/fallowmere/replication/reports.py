@@ -151,7 +151,7 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
         has_staged_write: It has also fsynced the write that the leader sent to follow `watermark`.
         resident_digests: Until it catches up, a digest of each resident entry that it has mirrored or staged.
             A backup of another replica has none.
-        is_copy: Its mirror is a backup of another replica's.
+        is_copy: Its state directory is a backup, of its own or of another replica's.
         summary: What its mirror holds. A replica of 9d71605 does not report it.
         origin: The digest of its verified record of round 0, which identifies the run.
         head_round: The last round in its commit log, or -1.

@@ -241,6 +241,9 @@ class LocalHolder:
         # After a reboot, the mirrors then show whether the seal can have a sum.
         seal = await self._wait_for_value(partial(held.find_seal, digest), "seal", is_mirrored=True)
         history_id = self._replica.get_history_id()
+        if held.secret.history_id != history_id:
+            # A new history may have adopted it since this process loaded it.
+            held.secret = await self._read_secret(reference)
         answer = await _compute_in_thread(held, held.release_masks, seal, request.release, history_id)
         fields = {"run": reference.run, "run_id": reference.run_id, "round": held.secret.context.round}
         if isinstance(answer, Release):
@@ -273,14 +276,17 @@ class LocalHolder:
         held = self._rounds.get(reference.run_id)
         return held if held and held.secret.context.digest == reference.context_digest else None
 
-    async def _get_round(self, reference: RoundReference) -> _HeldRound:
+    async def _read_secret(self, reference: RoundReference) -> RoundSecret:
         def find_secret(entries: Entries) -> RoundSecret | None:
             secret = decode_secret(entries, reference.run_id)
             return secret if secret and secret.context.digest == reference.context_digest else None
 
+        return await self._wait_for_value(find_secret, "secret")
+
+    async def _get_round(self, reference: RoundReference) -> _HeldRound:
         if held := self._find_round(reference):
             return held
-        secret = await self._wait_for_value(find_secret, "secret")
+        secret = await self._read_secret(reference)
         # Another request may have loaded it meanwhile.
         if held := self._find_round(reference):
             return held
