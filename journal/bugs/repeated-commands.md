@@ -33,7 +33,7 @@ confirmation that it could not deliver, and sends it before its next change. A `
 differ there and nothing tells them apart, so it is refused until the version is named.
 
 **`run submit` from another copy** made a second run. A submission is now confirmed in the same way, for one more write. Two operators may submit the same file at once, so the second waits 10 s for the
-first's confirmation before it takes that run for its own. I rejected failing a command whose confirmation gets no answer: if the confirmation had arrived, the repeat would be a second change.
+first's confirmation before it takes that run for its own. My first version let anybody's `pause` confirm it, so the submitter's repeat made a second run; an independent tester (a model) found that. I rejected failing a command whose confirmation gets no answer: if the confirmation had arrived, the repeat would be a second change.
 
 **Rejected.** Request ids that the leader remembers: a repeated `pause` would then return without pausing a run that was resumed in between.
 

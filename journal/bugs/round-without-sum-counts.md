@@ -36,7 +36,10 @@ My first version required the majority to have the seed's whole mirror. With sev
 in 11 reboots was still skipped. The reports now have a digest of each entry.
 
 **A seal that was only staged** still left an empty record: 2 of 14 reboots of a continuous run. It might have been released, or never ordered. A key holder now releases a seal only from its mirror,
-so one that is in no mirror has no sum. The first leader deletes it, and the round is retried. So it does with a seal that a majority lacks although they have its secret.
+so one that is in no mirror has no sum. The first leader deletes it, and the round is retried. The leader has seeds of its own, so it asks for no release before its own mirror has the seal.
+
+My first version also retried a mirrored seal if a majority had its secret and lacked it, because I took an old disk from within that round for rare. An independent tester (a model) made one with the backup of a paused run,
+and got two sums. After a reboot, no disk can prove that it never had a seal, so such a round is skipped again. Ordering a seal in etcd only after a majority has staged it would settle that case, for one more round trip in every round.
 
 | Option | Verdict |
 | --- | --- |
@@ -54,18 +57,17 @@ replica as a copy, and `inodes.json` is renewed only once it has caught up (`tes
 Another tester (a model) found that a replica which outlived a reboot of the others refused the adopted seal, because it had the secret of the old history in memory. It now reads the secret again
 (`test_holder_that_outlives_a_reboot_of_the_others_releases_the_adopted_seal`).
 
-In a record of 20 reboots under load, with 403 merged rounds, 38 rounds were retried and none was committed empty.
+With that first version, in a record of 20 reboots under load, with 403 merged rounds, 38 rounds were retried and none was committed empty.
 
 **What remains.** An empty record changes no model, and counts only towards the limit of 1,000 rounds. It is still committed in these cases.
 
-- The round may have a sum that must not or cannot be merged: its stored seal has a bank that was revoked since, lacks a raised quorum or has lost its keys, a restore may have lost the seal, or the disks that would tell are missing or in the middle of a recovery.
+- The round may have a sum that must not or cannot be merged: its stored seal has a bank that was revoked since, lacks a raised quorum or has lost its keys, a restore may have lost the seal, or a reboot finds it in a mirror but on no majority.
   A retry would be the round's second sum, so the two promises exclude each other.
 - Its layout is too small for a grown cohort. The layout is part of the committed state, so only a commit can change it.
 
-A rollback that no server can tell from a reboot can give the open round's number a second sum, of new uploads under a new secret: a snapshot of whole disks. For a minority, that takes a
-reboot of the others between the seal and its commit, and an old disk from within that round or a holder that has released before the others had the seal in their mirrors.
+A rollback that no server can tell from a reboot can give the open round's number a second sum, of new uploads under a new secret: a snapshot of whole disks.
 
-**Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6. A release waits for the holder's mirror, and the first leader after a reboot makes one more write.
+**Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6. A release waits for the leader's mirror and the holder's, and the first leader after a reboot makes one more write.
 
 **Tests.** `test_reboot_while_a_seal_is_only_staged_retries_its_round`, `tests/replication/test_inheritance.py`, the planted bug `restored_round_gets_a_second_sum`,
 `test_reboot_after_a_seal_is_stored_completes_that_seal`, `test_seal_that_another_may_have_replaced_is_not_completed_in_a_new_history`,

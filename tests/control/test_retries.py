@@ -204,10 +204,12 @@ def test_submission_after_a_lost_confirmation_is_no_repeat(tmp_path):
     assert service.submit_run(tmp_path / "next.toml").id != run
 
 
-def test_submission_after_a_pause_of_its_run_is_no_repeat(tmp_path):
+@pytest.mark.parametrize("is_submitter", [False, True])
+@pytest.mark.parametrize("action", ["pause", "cancel"])
+def test_only_the_submitters_command_for_its_run_ends_the_repeats(tmp_path, is_submitter, action):
     service = lose_submission_answer(tmp_path)
-    run = copy_service(service, tmp_path).control_run("pause").id
-    assert service.submit_run(tmp_path / "next.toml").id != run
+    run = (service if is_submitter else copy_service(service, tmp_path)).control_run(action).id
+    assert (service.submit_run(tmp_path / "next.toml").id != run) == is_submitter
 
 
 def test_rollback_after_a_refused_promotion_is_still_a_repeat(tmp_path):

@@ -24,20 +24,20 @@ def create_report(entries, name="peer", **fields):
 
 
 @pytest.mark.parametrize(
-    ("mirrored", "disks", "is_settled", "is_minority"),
+    ("mirrored", "disks", "is_settled", "is_staged"),
     [
         (WITH_SEAL, (WITH_SEAL, WITH_SECRET), True, False),
         (WITH_SECRET, (WITH_SEAL, WITH_SEAL), False, True),
-        (WITH_SEAL, (WITH_SECRET, WITH_SECRET), False, True),
+        (WITH_SEAL, (WITH_SECRET, WITH_SECRET), False, False),
         (WITH_SEAL, (WITH_SECRET, {}), False, False),
         (WITH_SEAL, (WITH_SECRET, {DATA_PREFIX + "masking/runs/run/secret": b"old"}), False, False),
     ],
 )
-def test_seal_is_judged_by_the_disks(mirrored, disks, is_settled, is_minority):
+def test_seal_is_judged_by_the_disks(mirrored, disks, is_settled, is_staged):
     reports = [create_report({OWNER_KEY: b"seed"}, "seed"), *map(create_report, disks)]
     inheritance = create_inheritance(mirrored, WITH_SEAL, reports, 3)
     assert (SEAL_KEY in inheritance.settled_keys) == is_settled
-    assert (SEAL_KEY in inheritance.minority_keys) == is_minority and not inheritance.is_restored
+    assert (SEAL_KEY in inheritance.staged_keys) == is_staged and not inheritance.is_restored
 
 
 @pytest.mark.parametrize(

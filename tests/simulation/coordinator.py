@@ -150,7 +150,10 @@ class _ObservedLeadership:
             for stream, head in heads.items()
             if get_run_prefix(stream) + "seal" in puts
         }
+        seal_count = sum(key.endswith("/seal") for key in puts)
+        self._history.unacknowledged_seal_count += seal_count
         replicas = await self._leadership.write(puts, deletes)
+        self._history.unacknowledged_seal_count -= seal_count
         for stream in self._leadership.list_streams():
             if (key := get_run_prefix(stream) + "secret") in deletes and key not in puts:
                 self._history.discarded_secrets.setdefault(stream, get_loop_time())

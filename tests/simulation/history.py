@@ -98,6 +98,7 @@ class History:
         recovered_rounds: The stream and number of each masked round that a leader found open in another
             replica history, which follows a restart of a majority without a confirmed disk.
         sealed_rounds: The stream and number of each masked round whose seal a leader has begun to write.
+        unacknowledged_seal_count: How many of those writes have not returned.
         quorums: That of each epoch, if the operator has changed it.
         change_times: When the operator first made each kind of change that can void a seal or a layout.
         unpinned_banks: The honest banks whose keys the coordinators have refused for a while.
@@ -119,6 +120,7 @@ class History:
     releases: list = field(default_factory=list)
     recovered_rounds: set = field(default_factory=set)
     sealed_rounds: set = field(default_factory=set)
+    unacknowledged_seal_count: int = 0
     quorums: dict = field(default_factory=dict)
     change_times: dict = field(default_factory=dict)
     unpinned_banks: set = field(default_factory=set)

@@ -103,12 +103,11 @@ class ServiceFaultInjector(OperatorFaultInjector):
         self.crash_leader()
 
     def reboot_replicas(self):
-        """Only a reboot within an unfinished recovery can leave it open whether a seal has a sum."""
-        machines = self._world.replicas.machines.values()
-        if not all(
-            item.is_running and item.replica.get_status().report.phase is Phase.SERVING for item in machines
-        ):
-            self._world.history.replica_restore_times.append(get_loop_time())
+        """Only an unfinished recovery or an unacknowledged seal leaves it open whether a seal has a sum."""
+        history, machines = self._world.history, self._world.replicas.machines.values()
+        phases = {item.replica.get_status().report.phase if item.is_running else None for item in machines}
+        if phases != {Phase.SERVING} or history.unacknowledged_seal_count:
+            history.replica_restore_times.append(get_loop_time())
         for name in self._world.coordinator_names:
             self._world.replicas.kill_replica(name, loses_power=True)
             self._schedule_call(self._rng.uniform(0.01, 1.0), self._world.replicas.start_replica, name)

@@ -102,12 +102,14 @@ class Service:
             # Otherwise another copy of the bundle has completed the earlier command, so this one is new.
             if entry.unconfirmed_digest or run_id not in earlier_ids:
                 break
-        if entry.id != run_id or run_id in earlier_ids:
+        if entry.id != run_id:
             _logger.warning(
                 "An equal submission, whose answer was not confirmed, has made %s. This command counts as "
                 "its repeat, and has added nothing.",
                 entry.id,
             )
+        elif run_id in earlier_ids:
+            _logger.warning("%s is the one result of this command and of its unanswered attempts.", entry.id)
         return self._confirm_submission(entry)
 
     def list_runs(self) -> ServiceStatus:
@@ -132,9 +134,10 @@ class Service:
             lambda: requests.ControlRun(self._resolve_id(run_id), action),
         ) as request:
             assert isinstance(request, requests.ControlRun)
-            discard_run_id(self._operator.state_directory, request.id)
+            # The submitter's command for that run shows that it knows of it. Another operator's does not.
+            is_submitter = discard_run_id(self._operator.state_directory, request.id)
             entry = get_entry(self._send_request(request), request.id)
-        return self._confirm_submission(entry)
+        return self._confirm_submission(entry) if is_submitter else entry
 
     def wait_for_run(
         self, run_id: str, on_progress: Callable[[RunEntry, ServiceStatus], None] | None = None

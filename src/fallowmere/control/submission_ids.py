@@ -83,11 +83,14 @@ def discard_requests(state_directory: Path, kept_name: str = "") -> None:
                 _delete_file(path)
 
 
-def discard_run_id(state_directory: Path, run_id: str) -> None:
-    """Forget the unanswered submission of `run_id`. A command for that run shows that it has arrived."""
+def discard_run_id(state_directory: Path, run_id: str) -> bool:
+    """Forget this bundle's unanswered submission of `run_id`, and return whether it had one."""
+    paths = []
     with suppress(OSError):
-        for path in (state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(f"*.{run_id}"):
-            _delete_file(path)
+        paths = list((state_directory / SUBMISSIONS_DIRECTORY_NAME).glob(f"*.{run_id}"))
+    for path in paths:
+        _delete_file(path)
+    return bool(paths)
 
 
 @contextmanager

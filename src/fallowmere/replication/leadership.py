@@ -151,6 +151,10 @@ class Leadership:
         """Return the entries whose keys start with `prefix`, ordered by key."""
         return await self._run_operation(self._read_prefix(prefix))
 
+    async def wait_for_mirror(self) -> None:
+        """Return once this replica's mirror has every write that has returned."""
+        await self._run_operation(self._wait_for_mirror())
+
     async def write(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> list[str]:
         """Atomically delete the keys `deletes` and store `puts`, in call order; return who has fsynced it."""
         return await self._run_operation(self._write_changes(_prefix_keys(puts, deletes)))
@@ -211,10 +215,13 @@ class Leadership:
             self._check_leading()
         return task.result()
 
-    async def _read_prefix(self, prefix: str) -> dict[str, bytes]:
+    async def _wait_for_mirror(self) -> None:
         # A write returns while it is only staged.
         target = Watermark(self.generation, self._revision)
         await self._signal.wait_until(lambda: self._history.position.watermark >= target)
+
+    async def _read_prefix(self, prefix: str) -> dict[str, bytes]:
+        await self._wait_for_mirror()
         return await self._history.read_prefix(prefix)
 
     async def _claim_epoch(self) -> None:

@@ -55,14 +55,14 @@ class Inheritance(Struct, frozen=True):
     Attributes:
         settled_keys: The resident keys, without `DATA_PREFIX`, whose value etcd had ordered and a majority
             had stored. Every later leader of that history saw those values.
-        minority_keys: Those whose value has never been in the mirrors of a majority, unless a disk was
-            rolled back unnoticed.
+        staged_keys: Those whose value is in no mirror. It has never been in the mirrors of a majority, unless
+            a majority was rolled back.
         is_restored: No majority had disks of their own, so any later write may be lost.
     """
 
     history_id: str
     settled_keys: frozenset[str] = frozenset()
-    minority_keys: frozenset[str] = frozenset()
+    staged_keys: frozenset[str] = frozenset()
     is_restored: bool = False
 
 

@@ -139,7 +139,10 @@ class EpochMasking:
             self._entries.update(puts)
         for puts in writes[:-1]:
             await self._leadership.write(puts)
-        return await self._leadership.write(writes[-1])
+        names = await self._leadership.write(writes[-1])
+        # The leader has seeds of its own, so it counts among the mirrors that every sum needs.
+        await self._leadership.wait_for_mirror()
+        return names
 
 
 @asynccontextmanager

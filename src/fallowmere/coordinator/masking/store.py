@@ -88,4 +88,4 @@ def apply_inheritance(
         return encode_secret(replace(secret, history_id=history_id)), []
     if inheritance.is_restored:
         return encode_secret(replace(secret, may_lack_seal=True)), []
-    return {}, [seal_key] if is_sealed and seal_key in inheritance.minority_keys else []
+    return {}, [seal_key] if is_sealed and seal_key in inheritance.staged_keys else []

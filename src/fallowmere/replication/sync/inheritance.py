@@ -1,7 +1,6 @@
 """What the disks of a recovery quorum show about the resident entries with which a new history begins."""
 
 from collections.abc import Sequence
-from posixpath import dirname
 
 import msgspec
 from msgspec.structs import replace
@@ -68,11 +67,7 @@ def create_inheritance(
     # etcd may never have ordered the staged write. No other mirror has it, because the seed's is the newest.
     ordered_keys = {key for key, _ in hash_resident(mirrored).items() & digests.items()}
     settled_keys = {key for key in ordered_keys if sum(digests[key] in disk for disk in disks) >= majority}
-    minority_keys = digests.keys() - ordered_keys if is_owner else set()
-    for key in ordered_keys:
-        # A disk that also lacks the other entries of that directory may be an old one.
-        others = {digests[other] for other in digests if other != key and dirname(other) == dirname(key)}
-        if others and sum(others <= disk and digests[key] not in disk for disk in disks) >= majority:
-            minority_keys.add(key)
+    # That a majority lacks a mirrored value proves nothing, because one of those disks may be an old one.
+    staged_keys = digests.keys() - ordered_keys if is_owner else set()
     history_id = (mirrored.get(HISTORY_KEY) or b"").decode()
-    return Inheritance(history_id, frozenset(settled_keys), frozenset(minority_keys), is_restored)
+    return Inheritance(history_id, frozenset(settled_keys), frozenset(staged_keys), is_restored)
