@@ -19,7 +19,7 @@ BURST_SIZE, COLUMN_COUNT = 12, 12
 MAX_SECONDS = 200 * SECONDS_PER_DAY
 
 
-def write_burst_banks(directory, time_name):
+def write_burst_banks(directory, time_name, deviation=0.05):
     rng = np.random.default_rng(0)
     write_consortium(directory, 0, [-6.5] * 3, (2500, 300, 20_000), COLUMN_COUNT)
     for path in sorted(directory.glob("*/train.parquet")):
@@ -27,7 +27,7 @@ def write_burst_banks(directory, time_name):
         table = table.take(np.repeat(np.arange(len(table)), BURST_SIZE))
         columns = {name: table[name].to_numpy() for name in table.column_names}
         for index in range(COLUMN_COUNT):
-            columns[f"n{index}"] = columns[f"n{index}"] + rng.normal(0, 0.05, len(table))
+            columns[f"n{index}"] = columns[f"n{index}"] + rng.normal(0, deviation, len(table))
         starts = np.random.default_rng(1).uniform(0, MAX_SECONDS, len(table) // BURST_SIZE)
         columns["time"] = np.add.outer(starts, 20 * np.arange(BURST_SIZE)).ravel()
         pq.write_table(pa.table(columns), path)
@@ -63,6 +63,15 @@ def test_frauds_in_bursts_of_similar_rows_are_not_memorized(burst_directories, u
 
 def test_undetected_bursts_are_memorized_less_with_a_declared_time(undetected_precisions):
     _, plain, timed = undetected_precisions
+    assert timed > 1.05 * plain
+
+
+def test_bursts_of_equal_rows_are_memorized_less_with_a_declared_time(tmp_path):
+    """The detection is on, and does not find these bursts."""
+    plain, timed = (
+        measure_burst_precision(write_burst_banks(tmp_path / str(name), name, deviation=0))
+        for name in (None, "time")
+    )
     assert timed > 1.05 * plain
 
 
