@@ -53,6 +53,9 @@ Trees needed 2,000 fraud labels. With exact sums they add 0.01 to 0.02 on `ulb` 
 On six generated banks (`irregular`, `drifting` and `disputed`, seeds 100 and 101) they change AP by -3.9%, +1.2%, 0%, +2.4%, +4.0% and +4.9%. In the first case they fit
 the false labels of some merchants, which also lowers the held-out loss. Without the merchant's private statistics that case was no better.
 
+The trusted rows cannot choose the weight either. I kept them out of the trees and scored them, one run each. On `irregular-100`, where the chosen weight of 0.34 costs 1%, their loss rose by 5 standard errors. But it rose by 6 on `disputed-100`, where the trees gain 2%,
+probably because the network has fitted those rows. The held-out tenth has under 20 frauds there.
+
 ## Private statistics
 
 The history is the noisy rows that are not held out. Adding the trusted and the held-out rows would gain 0.002 on `ieee-100`, but those calibrate and weight the

@@ -4,7 +4,7 @@
 `python -m benchmarks.learning.retraining` draws 4 to 7 banks (even or up to 30 to 1, either head, with or without trees) and one change, retrains, and
 judges the promotion by the true probabilities. Its limits: no promoted version loses 3% of the mean AP, or 10% at a bank with 200 frauds, and one that gains 3% is promoted.
 
-**Result.** Seeds 0 to 92, run through the benchmark's functions; there was no time for 200. The fixes were developed on seeds from 100. Banks whose own extract is wrong are left out.
+**First result.** Seeds 0 to 92, run through the benchmark's functions; there was no time for 200. The fixes were developed on seeds from 100. Banks whose own extract is wrong are left out.
 
 | Change | Promoted | Mean change of AP | Worst consortium | Worst bank | Violations |
 | --- | --- | --- | --- | --- | --- |
@@ -48,5 +48,51 @@ Each figure is one run in the simulator. On the drawn seeds, half of the parent 
 Half of the parent removed every violation on the drawn seeds, and I nearly kept it. Those consortia are undertrained, so any memory helps. The generator's are stopped before they fit their false labels,
 and the same memory accumulates those, and hides a new column. The held-out loss cannot choose between the two cases, because it rewards fitted false labels. Averaging alone changed neither the mean nor the worst bank (-20% against -26%).
 
-**Open.** Only scoring with both networks would halve the variance without that bias. It doubles a model's size and the time to score a row.
-An extension is still compared by the networks alone. It keeps its trees, and its network changes only if it is significantly better, so I found no case in which that matters.
+## The second attempt
+
+I took the six cases apart instead of changing the restart. In 39 and 55, the bank with wrong labels was silenced in every round, as intended, so the restart [had lost it](bugs/restart-forgets-absent-bank.md).
+The other four have private heads. Their prior precision sat at its limit of 40 throughout, and a run reached a third of the true model's AP, on a steep part of its learning curve.
+
+Each row is four trainings without trees on the first tables of seeds 73 and 88. The deviation is that of one bank's AP between them, and is itself uncertain by about a fifth.
+
+| Change | AP | Deviation | Six generated consortia, two trainings each |
+| --- | --- | --- | --- |
+| None | | 8.6% | |
+| A limit of 16 | +9% | 5.8% | |
+| **A limit of 10** | +11% | 4.8% | |
+| A limit of 5 | +13% | 4.1% | -0.5% to +1.5% |
+| `prior_scale = 0.3` | +20% | 2.9% | -9% to +1% |
+| Random initial weights of the ramps | +11% | 5.3% | -8% to +1% |
+| Four times the legitimate rows | -6% | 9.3% | |
+| A census without secret factors | -4% | 3.3% | |
+| Factors with a deviation of 0.6 instead of 1.7 | -3% | 7.3% | |
+| The same with a limit of 10 | +10% | 3.4% | |
+
+The limit of 5 also gave -0.6% to +2.2% on eight further consortia of 6 to 20 banks, and +15% on `conflicting`, one run each. It had three costs.
+
+- A bank with a wrong label column fell from 0.19 to 0.09. Such a bank now keeps the limit of 40.
+- Equal banks with 52 columns lost up to 3%. The evaluation now [tests the precision](bugs/private-head-fits-memorized-rows.md).
+- Where one of four banks has label errors of its own, the shared head gave those rows 1.6 to 2.0 times their frauds on three seeds. With 10 they get 1.2 to 1.4, as with 40, which is why I chose 10. A stronger prior for that bank during training did not help, and a very strong one made it 5 to 8 times. That bank's own head gives 6 to 8 times under either limit.
+
+The public data sets were not measured. The large network keeps its limit of 5.
+
+Two more ideas failed. The same initial weights for the old columns, after one is added, left three of four cases in violation. A lower limit in the final fit alone gained 5%, so the encoder must train under it.
+A more precise census would reveal more of a bank's count to whoever compares sums, so I left it.
+
+**Result: the limits are missed in 6 of 200,** seeds 0 to 199: 17, 50, 57, 151, 185 and 194. On seeds 0 to 92 that is 3 instead of 6, which chance could also give. Those seeds include the two on which I chose the limit.
+No clearly better version was rejected, except cold starts without a bank.
+
+| Change | Promoted | Mean change of AP | Worst consortium | Worst bank | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Absent bank | 18 of 25 | 0.0% | -0.9% | -3.4% | 0 |
+| Added category | 25 of 25 | +10.7% | -2.5% | -8.6% | 0 |
+| Added number | 25 of 25 | +10.6% | -5.4% | -16.3% | 3 |
+| Grown tables | 25 of 25 | +8.6% | -1.2% | -8.4% | 0 |
+| Shifted number | 24 of 25 | 0.0% | -4.0% | -17.8% | 2 |
+| Wrong trusted column | 24 of 25 | +0.5% | 0.0% | -2.7% | 0 |
+| Trusted frauds of one channel only | 25 of 25 | +12.4% | +2.9% | -4.3% | 0 |
+| Wrong training labels | 25 of 25 | +1.5% | -3.7% | -9.1% | 1 |
+
+**Open.** The limits are still missed. In the cases that I looked at, a new network lost part of one bank's pattern (185, 194), or the shared model did not change at all (151). There the tables grew by a quarter, and the kept trees
+lost 6% and 9% at two banks, while the network alone did not. They read a card's row count, which probably tells them the bank, and that count had grown.
+Scoring with both networks would halve the first kind of variance, but doubles a model's size and the time to score a row.

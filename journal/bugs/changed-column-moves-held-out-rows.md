@@ -25,6 +25,9 @@ a day exceeds. Without any limit, a table whose rows share one time would be hel
 cannot be computed from the index at all. A stored series could move to ids by holding out both sets for a run, but its tables and its frozen descendants have fitted the new rows.
 
 **Limits.** Where values decide, a changed value still moves its row: nothing else identifies it. That includes stored series with `id`, whose earlier values are gone.
+A second attempt found no fix. A rule that no single column's change can move is constant, since single changes lead from any row to any other. Categories alone would hold out whole cards, and let a bank's private values
+decide its uploads. Matching rows against the previous index would make the split depend on a cache, which `evaluate` and a restored bank lack. Nor can the comparison notice the move: a current version that has fitted the held-out rows
+looks like one that overfits less than its challenger, and the gap of 0.03 to 0.07 nats is about the standard error of an unpaired test on 500 frauds. The error keeps the current version, and never promotes a worse one.
 
 **Cost.** Indexing a training table also decodes its id column, if the schema declares one. A stored series does not get the protection
 of whole hours against bursts, until it starts under a new name.

@@ -13,6 +13,8 @@ from fallowmere.models.fraud.sampling import MAX_SOURCE_COUNT, draw_noisy_rows
 from fallowmere.models.fraud.trusted import MAX_CLASS_ROW_COUNT, TrustedSample
 from tests.data.test_stable_splits import ID_SCHEMA, ROW_COUNT, SCHEMA, create_columns
 
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
 
 def open_bank(directory, schema, train, validation):
     for name, columns in (("train", train), ("validation", validation)):
@@ -31,7 +33,10 @@ def draw_row_hashes(bank, is_held_out):
     return draw_noisy_rows(bank.train, rates, ROW_COUNT, ROW_COUNT, rng, is_held_out).rows.hashes[:, 0]
 
 
-@pytest.mark.parametrize(("schema", "age_shift"), [(SCHEMA, 0), (ID_SCHEMA, 0), (ID_SCHEMA, 7)])
+@pytest.mark.parametrize(
+    ("schema", "age_shift"),
+    [(SCHEMA, 0), (ID_SCHEMA, 0), (ID_SCHEMA, 7), pytest.param(SCHEMA, 7, marks=KNOWN_ISSUE)],
+)
 def test_network_trains_on_no_copy_of_a_held_out_row(tmp_path, schema, age_shift):
     columns = create_columns()
     bank = open_bank(tmp_path, schema, columns, columns | {"age": columns["age"] + age_shift})

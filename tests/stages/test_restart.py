@@ -162,6 +162,16 @@ def test_round_without_all_banks_gives_the_model_no_outlier_count(tmp_path):
     assert OUTLIER_COUNT not in simulator.get_model().parameters
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_new_bank_does_not_hide_an_absent_one_of_a_parent_without_commit_records(tmp_path):
+    first = create_simulator(tmp_path / "first", 0, is_masked=True)
+    finish_run(first, first.bank_ids[:2])
+    parent = first.server.export_model(first.state)
+    second = create_simulator(tmp_path / "second", 1, parent=parent, is_masked=True)
+    finish_run(second, second.bank_ids[1:])
+    assert LACKS_BANKS_METRIC in second.result.metrics
+
+
 def test_absence_by_name_keeps_the_network_also_in_a_replay(parent, tmp_path, monkeypatch):
     simulator = create_simulator(tmp_path / "data", 1, parent=parent, baseline=parent, is_masked=True)
     merge_round = simulator.server.merge_round

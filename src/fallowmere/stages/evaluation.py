@@ -37,6 +37,7 @@ from fallowmere.bilevel.problem import (
     BANK_COUNT,
     CORRECTION,
     EFFECTS,
+    HEAD_PRECISION,
     HELD_OUT_FRAUD_COUNT,
     OUTLIER_COUNT,
     ROW_SKETCH,
@@ -60,7 +61,7 @@ from fallowmere.models.fraud.evaluation import (
 from fallowmere.models.fraud.problem import FraudProblem
 from fallowmere.models.model import Model
 from fallowmere.privacy.base_tables import decrypt_model
-from fallowmere.stages import mixture, outlier_banks, paired_losses, presence, trusted_correction
+from fallowmere.stages import head_prior, mixture, outlier_banks, paired_losses, presence, trusted_correction
 from fallowmere.stages.baseline import (
     BASELINE,
     EXTENDED_VERSION,
@@ -89,7 +90,7 @@ from fallowmere.stages.candidates import (
     unpack_candidate,
 )
 from fallowmere.stages.interface import Bank, BankTask, RunState, StageResult, StageView
-from fallowmere.stages.revision import is_first_revision
+from fallowmere.stages.revision import is_before_fourth_revision, is_first_revision
 from fallowmere.stages.states import AbsentBanks, EvaluationState, EvaluationStep, TrainingState
 from fallowmere.stages.warnings import warn_once
 
@@ -105,6 +106,7 @@ MAX_AVERAGING_LOSS = 2.0
 BANK_COUNT_DECAY = 0.1
 # The steps that compare complete versions, each with the array of the state that has the earlier one.
 _VERSION_STEPS = {"baseline": BASELINE, "extension": EXTENDED_VERSION}
+_CORRECTED_METRIC = "evaluation_is_corrected"
 _FULL_WEIGHT_COUNT = "full_weight_count"
 _MEDIAN_DISAGREEMENT = "median_disagreement"
 
@@ -134,7 +136,8 @@ class EvaluationServer:
         """Return the segments of the next step."""
         if self.stage.steps[0] == "correction":
             size, weighs_banks = self.model.block_sizes[CORRECTION], not is_first_revision(state.arrays)
-            return trusted_correction.create_correction_segments(size, weighs_banks)
+            segments = trusted_correction.create_correction_segments(size, weighs_banks)
+            return segments + (head_prior.SEGMENTS if self._tests_head_prior(state) else ())
         segments = paired_losses.create_loss_segments(self.stage.model_count - 1)
         if self.stage.steps[0] == "weighting":
             segments += outlier_banks.create_segments(
@@ -177,6 +180,22 @@ class EvaluationServer:
             if outlier_banks.has_new_outliers(count, parent, bank_count):
                 stage = replace(stage, lacks_banks=True)
         return complete_step(stage, state, changes, figures)
+
+    def _tests_head_prior(self, state: RunState) -> bool:
+        """Return whether the next step is the first correction of a new network of few banks."""
+        figures = self.stage.figures
+        keeps_parent = not figures.get("evaluation_share") or self._proposes_only_effects(state.arrays)
+        return (
+            self.algorithm.head_mode == "local"
+            and not is_before_fourth_revision(state.arrays)
+            and _count_banks(self.algorithm, state.arrays) <= restart.PRESENCE_BANK_COUNTS[0]
+            and _CORRECTED_METRIC not in figures
+            and not (self.stage.has_parent and keeps_parent)
+        )
+
+    def _proposes_only_effects(self, arrays: Arrays) -> bool:
+        is_frozen = restart.is_frozen(arrays) and not restart.is_fine_tuned(arrays)
+        return is_frozen or self.stage.lacks_banks is True
 
     def _list_candidates(self, state: RunState) -> list[Vector]:
         """Return the checkpoints and the last model; or the reference and the proposal; or the choice."""
@@ -296,8 +315,7 @@ class EvaluationServer:
             has_shrunk = parent_count >= max(2 * losses.fraud_count, MIN_FRAUD_COUNT)
             return last_index, _has_new_rows(arrays, self.stage.training) and not has_shrunk
         quantile = ACCEPTANCE_QUANTILE * float(np.interp(ratio, (1, REVERSING_BANK_RATIO), (1, -1)))
-        has_only_effects = restart.is_frozen(arrays) and not restart.is_fine_tuned(arrays)
-        has_only_effects |= self.stage.lacks_banks is True
+        has_only_effects = self._proposes_only_effects(arrays)
         if has_only_effects:  # Its few changes are significant, and few held-out rows can show them.
             quantile = -ACCEPTANCE_QUANTILE
         bounds = losses.differences + quantile * losses.standard_errors
@@ -362,7 +380,15 @@ class EvaluationServer:
             min(_compute_bank_ratio(self.algorithm, state.arrays, model), 1),
         )
         chosen = {} if has_array(state.arrays, DELIVERED) else {DELIVERED: packed}
-        return chosen | {CHANGE: change}, {"evaluation_is_corrected": float(change.any())}
+        figures = {_CORRECTED_METRIC: float(change.any())}
+        if self._tests_head_prior(state):
+            losses = paired_losses.summarize_losses(sums, len(head_prior.PRECISION_FACTORS))
+            factor = head_prior.choose_factor(losses) if losses.fraud_count >= MIN_FRAUD_COUNT else 1.0
+            figures[head_prior.FACTOR_METRIC] = factor
+            if factor > 1:
+                precision = create_scalar(factor * get_scalar(model, HEAD_PRECISION))
+                chosen = {DELIVERED: self._pack_model(state, model | {HEAD_PRECISION: precision})}
+        return chosen | {CHANGE: change}, figures
 
 
 def complete_step(
@@ -448,7 +474,11 @@ class EvaluationBank:
             assert isinstance(problem, FraudProblem)
             terms = compute_correction_terms(problem, point, context, task.rng)
             weight = report_disagreement(terms.disagreement, median)[1]
-            return trusted_correction.report_terms(terms, weight, task.layout), task.private
+            upload = trusted_correction.report_terms(terms, weight, task.layout)
+            if head_prior.SEGMENTS[0].name in {segment.name for segment in task.layout.segments}:
+                rows = _open_held_out_rows(problem, context, int(task.rng.integers(2**63)))
+                upload |= head_prior.report_losses(rows, point, context, median)
+            return upload, task.private
         seed = int(task.rng.integers(2**63))
         if self.stage.steps[0] in _VERSION_STEPS:
             delivered = _score_version(problem, point, context, seed)

@@ -214,7 +214,9 @@ def adapt_private_prior(state: ServerState, current: Round) -> ServerState:
     # Few banks cannot tell frauds from false positives that resemble them.
     decay = state.census.bank_count / (state.census.bank_count + INITIAL_OFFSET_BANKS)
     means[FREE_OFFSET_COUNT:] = update_average(means, state.initial_offset_means, decay)[FREE_OFFSET_COUNT:]
-    precision = min(max(precision, current.settings.structure.min_head_precision), MAX_HEAD_PRECISION)
+    structure, is_earlier = current.settings.structure, current.revision <= FIFTH_REVISION
+    min_precision = structure.earlier_min_head_precision if is_earlier else structure.min_head_precision
+    precision = min(max(precision, min_precision), MAX_HEAD_PRECISION)
     return replace(state, private_prior=PrivatePrior(means, precision))
 
 

@@ -56,6 +56,7 @@ class Structure:
             that balances a distance of 1 from it.
         create_optional_blocks: Returns the initial values of the blocks that format version 1 lacks.
         min_head_precision: The least prior precision of a private head's difference from the shared one.
+        earlier_min_head_precision: That of a run up to the fifth revision.
         max_rounds: The default of that option.
         saved_round_count: What a run with many millions of examples subtracts from that default.
         max_extension_rounds: The default of that option. With 0, no run trains on after its first evaluation.
@@ -72,6 +73,7 @@ class Structure:
     offset_priors: Mapping[int, tuple[float, float]] = field(default_factory=dict)
     create_optional_blocks: Callable[[], Arrays] = dict
     min_head_precision: float = MIN_HEAD_PRECISION
+    earlier_min_head_precision: float = MIN_HEAD_PRECISION
     max_rounds: int = DEFAULT_MAX_ROUNDS
     saved_round_count: int = 0
     max_extension_rounds: int = 0

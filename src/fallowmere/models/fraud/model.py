@@ -83,6 +83,9 @@ LARGE_TABLES = {
     EMBEDDING: replace(TABLES[EMBEDDING], precision=1200.0),
 }
 LARGE_MIN_HEAD_PRECISION, LARGE_MAX_ROUNDS, LARGE_MAX_EXTENSION_ROUNDS = 5.0, 100, 200
+# Under a higher limit, chance decides whose own patterns a run learns. Under a lower one, a few banks learn
+# one bank's label errors (journal/retraining-property.md).
+SMALL_MIN_HEAD_PRECISION = 10.0
 # With `Dimensions.has_column_units`. The first layer's weights start larger, and its hinges have far to move.
 COLUMN_UNIT_SAVED_ROUNDS, COLUMN_UNIT_MAX_EXTENSION_ROUNDS = 20, 160
 FIRST_LAYER_STEP_FACTOR = 2.0
@@ -150,7 +153,8 @@ class FraudModel:
             weighting_prior_scale=SOURCE_PRIOR_SCALE,
             offset_priors={RATE_INDEX: (PRIOR_LOG_RATE_RATIO, RATE_PRIOR_VOTES * RATE_STEP)},
             create_optional_blocks=self._create_optional_blocks,
-            min_head_precision=LARGE_MIN_HEAD_PRECISION if is_large else MIN_HEAD_PRECISION,
+            min_head_precision=LARGE_MIN_HEAD_PRECISION if is_large else SMALL_MIN_HEAD_PRECISION,
+            earlier_min_head_precision=LARGE_MIN_HEAD_PRECISION if is_large else MIN_HEAD_PRECISION,
             max_rounds=LARGE_MAX_ROUNDS if is_large else DEFAULT_MAX_ROUNDS,
             max_extension_rounds=LARGE_MAX_EXTENSION_ROUNDS if is_large else 0,
             row_factor=LARGE_ROW_FACTOR if is_large else 1,

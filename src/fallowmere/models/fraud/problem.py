@@ -16,6 +16,7 @@ from fallowmere.bilevel.default.objective import (
     THIRD_REVISION,
     RoundContext,
 )
+from fallowmere.bilevel.default.structure import MIN_HEAD_PRECISION
 from fallowmere.bilevel.problem import (
     CORRECTION,
     FLOOR_LOGIT,
@@ -57,6 +58,7 @@ FINAL_ITERATIONS = 8  # Up to the fourth revision.
 MIN_FLOOR_LOGIT = -60.0
 # A bank whose training rows lack a label expects one fraud in its legitimate rows and this many more.
 PRIOR_LEGITIMATE_COUNT = 100
+OUTLIER_DISAGREEMENT = 0.3  # Banks with a wrong label column have about 0.6, and others under 0.1.
 
 _logger = logging.getLogger(__name__)
 
@@ -98,6 +100,11 @@ class FraudProblem(StratifiedProblem):
         sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), self.bank, context)
         rows, fit = self.fit_sample(sample, point, context)
         if context.head == "local" and context.revision > FIFTH_REVISION:
+            if (fit.disagreement or 0) > OUTLIER_DISAGREEMENT and context.head_precision < MIN_HEAD_PRECISION:
+                # The estimate of the precision omits such a bank, whose labels are probably wrong.
+                rows, fit = self.fit_sample(
+                    sample, point, replace(context, head_precision=MIN_HEAD_PRECISION)
+                )
             trusted = EncodedRows(self.network, self.bank.trusted.read(MAX_CALIBRATION_ROWS), context.tables)
             if is_private_head_refuted(trusted, fit, point):
                 _logger.warning(
