@@ -6,7 +6,7 @@ The rule is that slowness costs time in proportion, and never all progress. This
 
 All runs have real processes: three replicas, three aggregators, four small banks and masked rounds, unless the row says otherwise. Round trips, CPU shares and the rates of four banks are the `slow` and `throttle` faults of `simulate`.
 Its proxy does not delay the TCP handshake, and this kernel has no `netem`. Lookups and fsync were slowed by a `sitecustomize` module. Each figure is one run, and several runs shared five cores.
-More of them did so in the second column, which adds about 1 s to its rounds, so **the times show no gain or loss**; the events do.
+Their load differed, and the election changed between the two columns too, so **the times show no gain or loss of these fixes**; the events do.
 
 ## The edges
 
@@ -14,16 +14,16 @@ A typical round in seconds, and in parentheses the round in which the leader was
 
 | Edge | The resource needs | 16a64fb | After |
 | --- | --- | --- | --- |
-| None | | 0.5 (1.7) | Not repeated |
-| Round trip of 2 s between aggregators and coordinators | 2 | 2.7 (5.9) | 4.2 (7.2) |
-| The same between banks and aggregators | 2 | 2.8 (4.8) | 4.0 (5.5) |
-| Both | 4 | 4.7 (9.3) | 6.0 (9.0) |
-| Either, beginning in round 5 | 2 | 2.7; nobody moved | Not repeated |
-| 10 Mbit/s at each aggregator, `full` | About 1 | 1.3 (2.8) | 2.6 (4.0) |
-| 10 Mbit/s at each coordinator; at each bank, `full` | Under 1 | 1.3 (1.9); not run | Not repeated; 1.2 (1.2) |
+| None | | 0.5 (1.7) | 0.4 (0.9) |
+| Round trip of 2 s between aggregators and coordinators | 2 | 2.7 (5.9) | 2.5 (4.8) |
+| The same between banks and aggregators | 2 | 2.8 (4.8) | 2.4 (2.7) |
+| Both | 4 | 4.7 (9.3) | 4.4 (7.1) |
+| Either, beginning in round 5 | 2 | 2.7; nobody moved | 2.5; the same |
+| 10 Mbit/s at each aggregator, `full` | About 1 | 1.3 (2.8) | 1.1 (1.7) |
+| 10 Mbit/s at each coordinator; at each bank, `full` | Under 1 | 1.3 (1.9); not run | 1.0 (1.3); 1.2 (1.2) |
 | 10 Mbit/s at each aggregator, and round 1 of 3,000 columns | About 22, and 10 to compute | 36. **A busy aggregator was suspended, and two banks uploaded 6.9 MB again.** | 48; no suspension or second upload |
 | 10 Mbit/s at each aggregator, 150 banks | About 1.3 | 2.9. **Two suspensions.** | 2.2; [none](#options-for-rounds-on-full-links) |
-| A quarter of a core for each aggregator | | 0.6 (2.2) | 1.2 (2.2) |
+| A quarter of a core for each aggregator | | 0.6 (2.2) | 0.4 (1.0) |
 | The same, and round 1 of 3,000 columns | | 34 | 28 |
 | An fsync of 2 s at the aggregators | 0 | 0.4. **[9 after a revocation](bugs/revocation-blocks-aggregators.md), and a new leader.** | 0.4, also then |
 | Name lookups of 5 s at banks and aggregators | 5, once | 0.2 (1.2); round 1 took 8.6. [No distance is measured.](bugs/slow-lookups-hide-distance.md) | 0.6 (1.1); 8.6 |
@@ -36,7 +36,19 @@ A typical round in seconds, and in parentheses the round in which the leader was
 The second run of the widest round and the runs for memory had some of this entry's other fixes. With 5,000 banks, the loss cost 2 to 5 s more than the rounds around it in both versions, and 1,700 banks moved.
 The banks' processes shared the servers' cores, so no link was full, and that run cannot show what [the limit on whole views](bugs/whole-views-fill-the-link.md) gains.
 
+With a round trip of 2 s, round 1 took 7 to 21 s in both versions, because connections must be set up and their first timeouts expire.
+
+**Not changed.** An aggregator asks a further source for a blob after 0.4 s, so on its own slow link it can download its first large one three times at once. Aggregators that are over 1 s apart cannot tell each other in time that there is no leader,
+which costs each bank a handshake with each. Both are from reading.
+
 **Not run.** A round of 1,024 live banks with 10,000 columns, which has 49 GB of uploads. By reading, its checks can outlast three timeouts, after which the banks upload again under doubled ones. Nor [packet loss at a long round trip](bugs/lost-packet-ends-distant-link.md).
+
+## On separate machines
+
+**5,000 banks** on the reference network, with the default cohort of 250, at f8c8016e. One run. All joined in 9.9 s, and a round took 2.4 s at the median. After a leaf was killed, **the longest time between commits was 3.6 s**, while 1,703 banks
+moved in 12.5 s. No aggregator was suspended, and no link of the others ended. Of 12,330 uploads, 149 came after their round's seal or commit. The earlier code was run only with 10,000 banks, where it paused for 31 s, and this code was not.
+
+**Four runs at once** at the same commit had no suspension, and no bank moved. But their rounds took 7 to 9 s, because [merges ran on all threads of BLAS](bugs/overlapping-merges-lose-blas-limit.md).
 
 ## Options for rounds on full links
 

@@ -20,7 +20,7 @@ and for 15 s one served all banks. One run on three equal links of 10 Mbit/s had
 **Not a bug.** The median round of 2.8 s: one run takes 60% of the banks' cores. Nor the busiest bank's 37% of its budget: it had made 29 uploads where the median was 15, because turns come five at a time.
 The late uploads are what the suspensions and the growing cohorts added to that.
 
-**Results and what failed.** See [the edges](../edges-of-aggregation.md). The four runs were not repeated on separate machines.
+**Results and what failed.** See [the edges](../edges-of-aggregation.md).
 
 **Cost.** An aggregator that is less than about twice as late as two others keeps its banks. Half of a lost aggregator's banks may use one that is 30 ms further away.
 
