@@ -49,6 +49,15 @@ which costs each bank a handshake with each. Both are from reading.
 moved in 12.5 s. No aggregator was suspended, and no link of the others ended. Of 12,330 uploads, 149 came after their round's seal or commit. The earlier code was run only with 10,000 banks, where it paused for 31 s, and this code was not.
 
 **Four runs at once** at the same commit had no suspension, and no bank moved. But their rounds took 7 to 9 s, because [merges ran on all threads of BLAS](bugs/overlapping-merges-lose-blas-limit.md).
+With that fixed too, one run each on different machines:
+
+| Four runs for about 105 s | Before these fixes | After |
+| --- | --- | --- |
+| Rounds of all four | 110 | 147 |
+| A round, median and longest, s | 2.9; 10 | 2.6; 4.1 |
+| Suspensions; banks at the emptiest aggregator | 5; 12 | 0; 195 |
+| Uploads after their round's seal; after its commit | 609; 176 | 245; 2 |
+| The busiest bank's bytes, MB | 15.1 | 14.9 |
 
 ## Options for rounds on full links
 
