@@ -142,8 +142,10 @@ def check_no_empty_round(history, policy):
             is_recovered or changes or keyless_names - announced_names
         )
         has_small_layout = "cohort" in changes and parent.layout != record.layout
-        is_restored = (record.run_id, record.round) in history.recovered_rounds and any(
-            restore_time < time for restore_time in history.backup_restore_times
+        # A backup may have a round 0 of which no leader had learned.
+        is_restored = (record.run_id, record.round) in history.recovered_rounds and (
+            (record.run_id, record.round) in history.restored_rounds
+            or (record.round == 1 and any(item < time for item in history.backup_restore_times))
         )
         if not (record.contributions or has_void_seal or has_small_layout or is_restored):
             yield f"round {record.round} has no sum"

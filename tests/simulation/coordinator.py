@@ -145,15 +145,15 @@ class _ObservedLeadership:
 
     async def write(self, puts, deletes=()):
         heads = {record.run_id: record for _, record in self._history.commits}
-        self._history.sealed_rounds |= {
+        rounds = {
             (stream, head.round + 1)
             for stream, head in heads.items()
             if get_run_prefix(stream) + "seal" in puts
         }
-        seal_count = sum(key.endswith("/seal") for key in puts)
-        self._history.unacknowledged_seal_count += seal_count
+        self._history.sealed_rounds |= rounds
+        self._history.unacknowledged_rounds |= rounds
         replicas = await self._leadership.write(puts, deletes)
-        self._history.unacknowledged_seal_count -= seal_count
+        self._history.unacknowledged_rounds -= rounds
         for stream in self._leadership.list_streams():
             if (key := get_run_prefix(stream) + "secret") in deletes and key not in puts:
                 self._history.discarded_secrets.setdefault(stream, get_loop_time())

@@ -98,12 +98,13 @@ class History:
         recovered_rounds: The stream and number of each masked round that a leader found open in another
             replica history, which follows a restart of a majority without a confirmed disk.
         sealed_rounds: The stream and number of each masked round whose seal a leader has begun to write.
-        unacknowledged_seal_count: How many of those writes have not returned.
+        unacknowledged_rounds: Those of them whose write has not returned.
         quorums: That of each epoch, if the operator has changed it.
         change_times: When the operator first made each kind of change that can void a seal or a layout.
         unpinned_banks: The honest banks whose keys the coordinators have refused for a while.
         replica_restore_times: When a replica's disk was replaced by an old copy.
         backup_restore_times: When all replicas were restored from one backup.
+        restored_rounds: The stream and number of each round that may be open in a restored backup.
         discarded_secrets: When a leader deleted the secret of each stream, and stored no other.
         private_states: By bank and run.
         revocation_times: When the revocation of each member returned.
@@ -120,12 +121,13 @@ class History:
     releases: list = field(default_factory=list)
     recovered_rounds: set = field(default_factory=set)
     sealed_rounds: set = field(default_factory=set)
-    unacknowledged_seal_count: int = 0
+    unacknowledged_rounds: set = field(default_factory=set)
     quorums: dict = field(default_factory=dict)
     change_times: dict = field(default_factory=dict)
     unpinned_banks: set = field(default_factory=set)
     replica_restore_times: list = field(default_factory=list)
     backup_restore_times: list = field(default_factory=list)
+    restored_rounds: set = field(default_factory=set)
     discarded_secrets: dict = field(default_factory=dict)
     stops: list = field(default_factory=list)
     revocation_times: dict = field(default_factory=dict)

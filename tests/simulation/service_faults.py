@@ -106,7 +106,8 @@ class ServiceFaultInjector(OperatorFaultInjector):
         """Only an unfinished recovery or an unacknowledged seal leaves it open whether a seal has a sum."""
         history, machines = self._world.history, self._world.replicas.machines.values()
         phases = {item.replica.get_status().report.phase if item.is_running else None for item in machines}
-        if phases != {Phase.SERVING} or history.unacknowledged_seal_count:
+        committed_rounds = {(record.run_id, record.round) for _, record in history.commits}
+        if phases != {Phase.SERVING} or history.unacknowledged_rounds - committed_rounds:
             history.replica_restore_times.append(get_loop_time())
         for name in self._world.coordinator_names:
             self._world.replicas.kill_replica(name, loses_power=True)
@@ -150,6 +151,10 @@ class ServiceFaultInjector(OperatorFaultInjector):
         vars(history).update(fields)
         history.backup_restore_times.append(get_loop_time())
         world.restored_rounds |= {record.run_id: record.round + 1 for _, record in history.commits}.items()
+        # The backup may have a commit that no leader had known to be acknowledged.
+        history.restored_rounds |= {
+            (stream, number + step) for stream, number in world.restored_rounds for step in (0, 1)
+        }
         history.restored_banks.update(self._scenario.honest_banks)
         history.coverage["restore"] += 1
         world.published_records.clear()
