@@ -212,6 +212,15 @@ def test_only_the_submitters_command_for_its_run_ends_the_repeats(tmp_path, is_s
     assert (service.submit_run(tmp_path / "next.toml").id != run) == is_submitter
 
 
+def test_submission_after_a_repeated_pause_of_its_run_is_no_repeat(tmp_path):
+    service = lose_submission_answer(tmp_path)
+    service._has_lost_answer = False
+    with pytest.raises(NoLeaderError):
+        service.control_run("pause")
+    run = service.control_run("pause").id
+    assert service.submit_run(tmp_path / "next.toml").id != run
+
+
 def test_rollback_after_a_refused_promotion_is_still_a_repeat(tmp_path):
     service = lose_rollback_answer(tmp_path)
     with pytest.raises(InputError, match="no version 9"):

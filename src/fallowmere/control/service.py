@@ -135,9 +135,9 @@ class Service:
         ) as request:
             assert isinstance(request, requests.ControlRun)
             # The submitter's command for that run shows that it knows of it. Another operator's does not.
-            is_submitter = discard_run_id(self._operator.state_directory, request.id)
-            entry = get_entry(self._send_request(request), request.id)
-        return self._confirm_submission(entry) if is_submitter else entry
+            if discard_run_id(self._operator.state_directory, request.id):
+                store_confirmation(self._operator.state_directory, requests.ConfirmSubmission(request.id))
+            return get_entry(self._send_change(request), request.id)
 
     def wait_for_run(
         self, run_id: str, on_progress: Callable[[RunEntry, ServiceStatus], None] | None = None
