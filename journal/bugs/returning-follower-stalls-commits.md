@@ -7,7 +7,7 @@
 **Cause.** The follower replaced its stalled etcd member at once. The Raft leader's stream to that member was full and in TCP's backoff. To apply the removal, etcd waits for the blocked write
 and for the end of TLS, 5 s each, and holds a lock that every Raft message needs.
 
-**Fix.** While the others have a leading replica, a stalled member gets 12 s to reconnect, which it normally does. Without a leading replica it is replaced at once, as before.
+**Fix.** While the others have a leading replica, a stalled member gets 12 s to reconnect, which it normally does. It is replaced 3 s after they have last seen one. The tester's script showed gaps of at most 1.2 s in 8 trials.
 
 **Cost.** A member that cannot reconnect is replaced 12 s later. A machine that reboots within about 20 s of a silent failure still removes its former member at once, and may cause the same pause.
 

@@ -2,10 +2,13 @@
 
 import asyncio
 import itertools
+import math
+from unittest import mock
 
 import pytest
 
 from fallowmere.replication.errors import EtcdError
+from fallowmere.replication.peers import Peers
 from tests.simulation.consensus import check_scenario, run_consensus_schedule
 from tests.simulation.etcd_model import _ModelClient
 from tests.simulation.history_faults import PERMANENT_SECONDS, PermanentLinkFaultScript
@@ -119,3 +122,27 @@ def test_generation_survives_a_first_candidate_that_loses_while_the_round_trip_g
         replicas.links.round_trips.clear()
 
     check_scenario(inject_faults, 2, 5)
+
+
+def test_generation_survives_a_follower_that_notices_the_loss_of_the_leader_late():
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=3)
+        await asyncio.sleep(1.0)
+        replicas.links.long_delay_rate = 0.0
+        leader, late, _ = get_machines(replicas)
+        cluster = replicas.etcd.running[leader.name].cluster
+        peers = late.replica._components.peers
+        # As after a pause of its own process.
+        with mock.patch.object(peers, "get_latest_answer_seconds", lambda name: 2.5 * (name == leader.name)):
+            replicas.pause_replica(leader.name, 12.0)
+            await asyncio.sleep(12.0)
+        assert all(member.cluster is cluster for member in replicas.etcd.running.values())
+        assert cluster.leader
+
+    def detect_failures_of_busy_leaders(peers):
+        peers._busy_until = math.inf
+        return detect_failures(peers)
+
+    detect_failures = Peers.detect_failures
+    with mock.patch.object(Peers, "detect_failures", detect_failures_of_busy_leaders):
+        check_scenario(inject_faults)

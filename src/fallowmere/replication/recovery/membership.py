@@ -6,7 +6,7 @@ from collections.abc import Callable
 from fallowmere.events import log_event
 from fallowmere.replication.election.raft_monitor import RaftMonitor
 from fallowmere.replication.election.ranking import choose_raft_leader
-from fallowmere.replication.errors import EtcdError
+from fallowmere.replication.errors import EtcdError, PeerError
 from fallowmere.replication.peers import RETRY_SECONDS, STABLE_POLL_SECONDS, Peers
 from fallowmere.replication.ports import Environment, EtcdApi, EtcdMember
 from fallowmere.replication.reports import Phase, ReplicaReport
@@ -101,15 +101,16 @@ class Membership:
                     ):
                         await self._move_leadership(member)
                 removed_names = revoked_names
-            except EtcdError as error:
+            except (EtcdError, PeerError) as error:
                 log_event("member_change_failed", error=str(error))
                 await asyncio.sleep(MEMBER_CHANGE_RETRY_SECONDS)
 
     async def _move_leadership(self, member: EtcdMember) -> None:
         try:
-            await self._client.transfer_leadership(member.id)
-        except EtcdError:
-            if self._raft.is_leader:
+            async with self._peers.open_transfer(member.name):
+                await self._client.transfer_leadership(member.id)
+        except (EtcdError, PeerError):
+            if (await self._client.get_status()).is_leader:
                 # It would drop all proposals for the rest of an election timeout.
                 await self._raft.start_election()
             raise

@@ -275,21 +275,24 @@ class Supervisor:
             await asyncio.sleep(STABLE_POLL_SECONDS)
 
     async def _raise_when_superseded(self, generation: int, serving_name: str | None) -> None:
-        reconnect_deadline = math.inf
+        reconnect_deadline, election_deadline, had_leader = math.inf, -math.inf, False
 
         def is_superseded() -> bool:
-            nonlocal reconnect_deadline
+            nonlocal reconnect_deadline, election_deadline, had_leader
             if self._storage.state.promised_generation > generation:
                 return True
             decision = self._decide_start()
             is_same_generation = isinstance(decision, Join) and decision.generation == generation
             if self.phase is Phase.JOINING:
                 return not (is_same_generation and serving_name and self._peers.is_serving(serving_name))
-            has_leader = any(report.sees_leader for report in self._peers.reports.values())
-            if self.phase is Phase.STALLED and is_same_generation and has_leader:
-                deadline = get_loop_time() + self._timeouts.get_reconnect_seconds()
-                reconnect_deadline = min(reconnect_deadline, deadline)
-                return get_loop_time() > reconnect_deadline
+            now, has_leader = get_loop_time(), any(item.sees_leader for item in self._peers.reports.values())
+            if has_leader or had_leader:
+                # If a peer notices the leader's loss late, the election needs this member.
+                election_deadline = now + self._timeouts.get_stall_seconds()
+            had_leader = has_leader
+            if self.phase is Phase.STALLED and is_same_generation:
+                reconnect_deadline = min(reconnect_deadline, now + self._timeouts.get_reconnect_seconds())
+                return now > min(reconnect_deadline, election_deadline)
             reconnect_deadline = math.inf
             is_kept = isinstance(decision, Wait) and not decision.stops_member
             return self.phase not in (Phase.SEEDING, Phase.WAITING) and not is_kept
