@@ -16,5 +16,5 @@
 The failures that the system caused have their own files: [slow servers taken for dead](slow-taken-for-dead.md),
 [rounds without a sum](round-without-sum-counts.md) and [secret factors](secret-factors-decide-trees.md).
 
-**Still weaker than they should be.** The tests of `tests/cluster/test_faults.py` have the product's timeouts again. Those that use the fixture
-`long_timeouts`, in `aggregator`, `guards`, `provisioning` and `monitoring`, and the in-process replicas, still have longer ones.
+**Still weaker than they should be.** Every server process of a test has the product's timeouts again, and the fixture `long_timeouts` is gone.
+The replicas that share the event loop of a test in `tests/replication` still have longer ones.

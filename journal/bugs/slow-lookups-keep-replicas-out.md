@@ -24,8 +24,11 @@ Not run:
 - Addresses as peer URLs. The certificates name hosts, and a peer's certificate is verified against its URL.
 - A private `/etc/hosts` in a mount namespace. The systemd units forbid namespaces, and should.
 
-**What remains.** With 3.4.16, no replica joins. With 3.5.16, a replica did not rejoin a cluster whose members had started while lookups were
-fast; the other two went on committing. A failed member now says that its lookup was slow, or that its name does not resolve, and that
-`/etc/hosts` helps.
+**Later.** With an [election timeout of 5 s](fixed-election-timeout.md), running members keep their connections. A member's start allows for 12 lookups, and its timeout doubles. All sessions of a process share the known
+addresses: a new leader had waited for two lookups, which made a failover take 11 s instead of 0.8 s. With 3.5.16, a start now takes 50 s and a rejoin 85 s. With 3.4.23, a start took 111 s before it allowed for the lookups.
 
-**Tests.** `test_slow_lookup_lengthens_the_timeouts` and `test_failed_member_names_a_slow_lookup`.
+**What remains.** With 3.4.16, no replica joins: etcd gives its comparisons of the members' URLs 30 s in all, and two members already need six lookups. A failed member says that its lookup was slow, or
+that its name does not resolve, and that `/etc/hosts` helps.
+
+**Tests.** `test_slow_lookup_lengthens_the_timeouts`, `test_failed_member_names_a_slow_lookup`, `test_timeout_of_a_start_follows_the_lookups_and_grows_until_it_suffices` and
+`test_address_that_one_session_knows_serves_another_session_and_port`.

@@ -42,7 +42,7 @@ expose that. The order of claims now needs a factor of 2.
 
 **What remains.**
 
-- An etcd member keeps its election timeout. After the round trip has grown, the first Raft election ends the generation.
+- An etcd member keeps its election timeout, which was [fixed later](fixed-election-timeout.md).
 - etcd's own [name lookups](slow-lookups-keep-replicas-out.md) still keep a replica from joining.
 - One sum that fails at a relay still takes it out of the tree for a while. No bank moves for that.
 - A process that is silent for longer than its detector's timeout is still replaced, because that cannot be told from a failure.
