@@ -17,7 +17,7 @@ One of 24 pauses of the leader took 8 s. A follower that had itself just been pa
 [kept](returning-follower-stalls-commits.md). A move of the Raft leadership to a paused replica also blocked all writes for the long timeout; it now ends when that replica becomes unreachable.
 
 **Cost.** A fault that only etcd has takes longer to notice: 2 s if the Raft leader's member hangs, and 5 to 10 s if only its ports are blocked, instead of 0.5 to 1 s. A joining member waits 6 s
-instead of 1.5 s for each request to a silent member. The message `MsgTimeoutNow` belongs to etcd's peer protocol and not to its client API. It was tried with 3.4.16, 3.4.23 and 3.5.16; an etcd that refused it would
+instead of 1.5 s for each request to a silent member: a tester (a model) measured joins of 8 s instead of 3 with three replicas, and 14 to 29 s instead of 5 with two silent members of five. The message `MsgTimeoutNow` belongs to etcd's peer protocol and not to its client API. It was tried with 3.4.16, 3.4.23 and 3.5.16; an etcd that refused it would
 elect after 5 to 10 s, and the replica would log `raft_election_failed`.
 
 **Tests.** `test_generation_survives_a_follower_that_notices_the_loss_of_the_leader_late`, `test_generation_survives_its_leader_after_the_round_trip_has_grown`, `test_members_are_elected_on_request_within_their_election_timeout`,
