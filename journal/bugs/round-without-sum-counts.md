@@ -66,7 +66,8 @@ With that first version, in a record of 20 reboots under load, with 403 merged r
 - Its layout is too small for a grown cohort. The layout is part of the committed state, so only a commit can change it.
 
 A rollback that no server can tell from a reboot can give the open round's number a second sum, of new uploads under a new secret: a snapshot of whole disks.
-So can a majority's own backups that are copied over their files, which keeps the inodes; an independent tester (a model) showed that. Without a reboot the witness could tell, but that is not built.
+So can a majority's own backups that are copied over their files, which keeps the inodes; an independent tester (a model) showed that. Without a reboot the witness shows it, and the disk now counts as a copy
+(`test_own_backups_that_are_restored_without_a_reboot_give_no_round_a_second_sum`). That evidence lasts for one start, so a reboot or a second start before the replica has caught up still hides the rollback.
 
 **Cost.** A retry doubles the round's timeout, as stale payloads do. Commit records have format 6. A release waits for the leader's mirror and the holder's, and the first leader after a reboot makes one more write.
 

@@ -179,6 +179,26 @@ def test_old_disk_skips_a_round_only_if_a_second_machine_has_rebooted(has_reboot
     check_scenario(inject_faults, 3, 3, StreamWorkload)
 
 
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_own_backups_that_are_restored_without_a_reboot_give_no_round_a_second_sum(replica_count):
+    async def inject_faults(replicas, workload, _):
+        await workload.wait_for_recovery(round_count=4)
+        workload.is_paused = True
+        await asyncio.sleep(2.0)
+        backups = {machine: machine.read_files() for machine in get_machines(replicas)}
+        coverage = workload.outcome.coverage
+        release_count, workload.is_paused = coverage["release"], False
+        await wait_until(lambda: coverage["release"] > release_count, 0.0001)
+        await asyncio.gather(*(replicas.kill_replica(machine.name) for machine in backups))
+        for machine, backup in backups.items():
+            machine.restore_files(backup)
+            replicas.start_replica(machine.name)
+        await workload.wait_for_recovery(round_count=8)
+        assert (len(workload.skip_reasons), workload.retry_count) == (2, 0)
+
+    check_scenario(inject_faults, 2, replica_count, StreamWorkload)
+
+
 @pytest.mark.parametrize(("replaced_count", "cause"), [(1, "replaced"), (2, "lost"), (3, "lost")])
 def test_secret_is_abandoned_once_any_of_its_keys_is_replaced(replaced_count, cause):
     async def inject_faults(replicas, workload, _):

@@ -74,6 +74,10 @@ class Storage(Protocol):
         """This process, its witnessed predecessors, and the processes of the peers."""
 
     @property
+    def is_rolled_back(self) -> bool:
+        """Whether the witness showed at the start that the disk is older than the previous process."""
+
+    @property
     def is_stalled(self) -> bool:
         """Whether a file operation hangs."""
 

@@ -67,6 +67,10 @@ class _FileStorage:
         return self._witness.lineage
 
     @property
+    def is_rolled_back(self) -> bool:
+        return self._witness.is_rolled_back
+
+    @property
     def is_stalled(self) -> bool:
         return self._disk.is_stalled
 

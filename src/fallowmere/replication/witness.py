@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from fallowmere.events import log_event
 from fallowmere.hashing import compute_digest
 from fallowmere.replication.mirror_state import MirrorState
-from fallowmere.replication.reports import Lineage, MirrorSummary
+from fallowmere.replication.reports import Lineage, MirrorSummary, Watermark
 
 WITNESS_DIRECTORY = Path("/dev/shm")
 MAX_PREDECESSOR_COUNT = 16
@@ -48,10 +48,15 @@ def read_peer_names(path: Path) -> set[str]:
 
 
 class Witness:
-    """The witness file of one process, whose mirror was opened at `state`. Any thread may call it."""
+    """The witness file of one process, whose mirror was opened at `state`. Any thread may call it.
+
+    Attributes:
+        is_rolled_back: The mirror is not empty, and lacks something that the previous process had.
+    """
 
     def __init__(self, path: Path, state: MirrorState) -> None:
         self.lineage = Lineage(secrets.token_hex(8))
+        self.is_rolled_back = False
         self._state = state
         self._has_caught_up = False
         self._lock = threading.Lock()
@@ -73,6 +78,8 @@ class Witness:
                     self.lineage.incarnation, predecessors, lineage.peers, ancestors[:MAX_ANCESTOR_COUNT]
                 )
                 self._write_file()
+            else:
+                self.is_rolled_back = state.watermark != Watermark()
 
     def close(self) -> None:
         """Close the file, which stays for the next process."""

@@ -124,7 +124,8 @@ class History:
     async def load_resident_digests(self) -> None:
         """Set `resident_digests`, unless the mirror is a copy of another replica's."""
         entries, staged = await self.storage.read_entries(""), self.storage.staged_write
-        self.is_copy = entries.get(OWNER_KEY) not in (None, self._name.encode())
+        is_foreign = entries.get(OWNER_KEY) not in (None, self._name.encode())
+        self.is_copy = is_foreign or self.storage.is_rolled_back
         if entries.get(OWNER_KEY) == self._name.encode():
             staged_digests = hash_resident(staged.changes if staged else {}).values()
             self.resident_digests = frozenset([*hash_resident(entries).values(), *staged_digests])
