@@ -12,7 +12,7 @@ from unittest.mock import patch
 import click
 
 from benchmarks.learning.reporting import format_range, map_in_processes, print_table
-from fallowmere.data.encoding.vocabulary import Vocabulary
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.protocol.settings import DEFAULT_COHORT_SIZE
 from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.simulator import Simulator

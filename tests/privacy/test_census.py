@@ -6,7 +6,7 @@ import pytest
 from fallowmere.bilevel.problem import EMBEDDING
 from fallowmere.bilevel.segments import RowValues
 from fallowmere.data.encoding.scaling import create_identity_scaling
-from fallowmere.data.encoding.vocabulary import Vocabulary
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.privacy.base_tables import decrypt_model, detach_tables
 from fallowmere.privacy.census import (

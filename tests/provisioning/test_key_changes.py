@@ -10,7 +10,7 @@ from cryptography import x509
 from safetensors.numpy import save_file
 
 from fallowmere.config import AggregatorConfig, CoordinatorConfig, load_node
-from fallowmere.data.encoding.vocabulary import KEY_FINGERPRINT
+from fallowmere.data.vocabulary import KEY_FINGERPRINT
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import read_category_key
 from fallowmere.protocol.settings import BudgetSettings

@@ -12,7 +12,7 @@ import pytest
 
 from fallowmere.data.bank import compute_histograms
 from fallowmere.data.encoding.scaling_fit import fit_scaling
-from fallowmere.data.encoding.vocabulary import Vocabulary
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.serving.export import export_model, load_export
 from tests.support.commands import invoke_command, run_command
 from tests.support.tables import SCHEMA, create_table, read_records, replace_column, write_bank

@@ -8,8 +8,8 @@ import onnxruntime
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fallowmere.data.encoding.vocabulary import Vocabulary
 from fallowmere.data.rows import hash_category
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.local_bank import LocalBank
 from fallowmere.serving.onnx_inputs import read_onnx_inputs

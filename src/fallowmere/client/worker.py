@@ -23,7 +23,7 @@ from fallowmere.client.storage import MODEL_FILE_NAME, ProgressFile, retain_payl
 from fallowmere.client.uploads import PayloadStatus, UploadBuilder
 from fallowmere.codec.container import ContainerError
 from fallowmere.concurrency import open_task_group
-from fallowmere.data.encoding.vocabulary import Vocabulary
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.errors import FallowmereError, InputError
 from fallowmere.events import log_event
 from fallowmere.failpoints import ClientPhase, evaluate_failpoint

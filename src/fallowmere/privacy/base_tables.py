@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from fallowmere.bilevel.arrays import get_scalar
 from fallowmere.bilevel.problem import BASE_TABLE_SCALE, EFFECTS, EMBEDDING, Arrays
 from fallowmere.data.encoding.scaling import VERSION_ONE_SPELLINGS, Scaling
-from fallowmere.data.encoding.vocabulary import (
+from fallowmere.data.vocabulary import (
     BASE_PREFIX,
     HASHES,
     Vocabulary,

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from fallowmere.bilevel.segments import RowValues, SparseRows
 from fallowmere.data.encoding.scaling import Scaling
-from fallowmere.data.encoding.vocabulary import Vocabulary, Words
+from fallowmere.data.vocabulary import Vocabulary, Words
 from fallowmere.errors import InputError
 from fallowmere.privacy.keys import CategoryKey
 

@@ -11,8 +11,8 @@ import numpy as np
 
 from fallowmere.bilevel.segments import RowValues, SparseRows
 from fallowmere.data.encoding.scaling import Scaling
-from fallowmere.data.encoding.vocabulary import Vocabulary, Words
 from fallowmere.data.rows import Records, Spelling, get_hashes
+from fallowmere.data.vocabulary import Vocabulary, Words
 from fallowmere.privacy.base_tables import (
     add_base_aliases,
     find_exported_hashes,

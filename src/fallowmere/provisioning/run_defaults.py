@@ -9,7 +9,7 @@ from safetensors import SafetensorError, safe_open
 
 from fallowmere.bilevel.registry import complete_options, list_size_dependent_options
 from fallowmere.config import RunConfig
-from fallowmere.data.encoding.vocabulary import KEY_FINGERPRINT
+from fallowmere.data.vocabulary import KEY_FINGERPRINT
 from fallowmere.errors import InputError
 from fallowmere.protocol.settings import DEFAULT_ROUND_COUNT
 from fallowmere.provisioning.first_upload import check_first_upload

@@ -33,9 +33,9 @@ from fallowmere.data.encoding.scaling import (
     VERSION_ONE_SPELLINGS,
     Scaling,
 )
-from fallowmere.data.encoding.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
 from fallowmere.data.rows import FINE_BUCKET_COUNT, HASH_BUCKET_COUNT, Spelling
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING
 from fallowmere.models.fraud.encoded_rows import scale_effects
 from fallowmere.models.fraud.network import DIRECT_SCALE, TAIL_LOGIT, Network
 from fallowmere.models.input_limits import NO_SUBSTITUTE

@@ -10,11 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fallowmere.data.encoding.scaling import ENCODING_VERSION, EXACT_CODES, VERSION_ONE_SPELLINGS
-from fallowmere.data.encoding.vocabulary import HASHES, PREFERS_CURRENT_SPELLING, Vocabulary
 from fallowmere.data.formats.columns import convert_numbers, encode_categories, hash_spellings
 from fallowmere.data.formats.tables import Batch, read_batches
 from fallowmere.data.rows import Spelling, restore_round_amounts
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import HASHES, PREFERS_CURRENT_SPELLING, Vocabulary
 from fallowmere.serving.memory_tables import read_memory_batches
 
 

@@ -25,9 +25,9 @@ from fallowmere.data.encoding.scaling import (
     create_identity_scaling,
 )
 from fallowmere.data.encoding.scaling_fit import fit_scaling, upgrade_scaling
-from fallowmere.data.encoding.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.data.rows import Spelling, get_hashes
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import HASHES, Vocabulary, has_encrypted_vocabulary
 from fallowmere.hashing import compute_digest
 from fallowmere.masking.masked_sum import UploadSum
 from fallowmere.privacy.base_tables import decrypt_base, list_parent_hashes

@@ -37,8 +37,8 @@ from fallowmere.data.encoding.scaling import (
     Scaling,
     create_identity_scaling,
 )
-from fallowmere.data.encoding.vocabulary import ALIASES, HASHES, TOKENS, Vocabulary
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import ALIASES, HASHES, TOKENS, Vocabulary
 from fallowmere.errors import InputError
 from fallowmere.hashing import Buffer
 from fallowmere.models.dimensions import Dimensions

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 from fallowmere.data.encoding.histograms import ValueCounts, count_values
 from fallowmere.data.encoding.scaling import ColumnProfile, Scaling
 from fallowmere.data.encoding.scaling_fit import compute_magnitude
-from fallowmere.data.encoding.vocabulary import Vocabulary
 from fallowmere.data.rows import Records, hash_category, restore_round_amounts
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import Vocabulary
 from fallowmere.intervals import compute_share_interval
 
 # Fewer rows say nothing about a column's distribution.

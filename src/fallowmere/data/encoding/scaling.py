@@ -20,7 +20,6 @@ from fallowmere.data.encoding.histograms import (
     Vector,
     find_exact_codes,
 )
-from fallowmere.data.encoding.vocabulary import ALIASES, Vocabulary
 from fallowmere.data.rows import (
     HASH_BUCKET_COUNT,
     ID_FIELD,
@@ -33,6 +32,7 @@ from fallowmere.data.rows import (
     restore_round_amounts,
 )
 from fallowmere.data.schema import Schema
+from fallowmere.data.vocabulary import ALIASES, Vocabulary
 
 SCALED_LIMIT = 8.0
 PROFILES = "profiles"
