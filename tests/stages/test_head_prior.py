@@ -48,13 +48,14 @@ def test_banks_with_patterns_of_their_own_get_a_weak_prior(simulator):
     assert simulator.get_model().parameters[HEAD_PRECISION] < MIN_HEAD_PRECISION / 2
 
 
-def test_outlier_keeps_the_strong_prior(simulator, monkeypatch):
+@pytest.mark.parametrize("disagreement", [0.6, None], ids=["outlier", "few_labels"])
+def test_bank_with_doubtful_labels_keeps_the_strong_prior(simulator, monkeypatch, disagreement):
     model, client = simulator.get_model(), simulator.clients["bank-0"]
     precision = {HEAD_PRECISION: np.float32([MIN_HEAD_PRECISION])}
     strict_model = dataclasses.replace(model, parameters=model.parameters | precision)
     expected = client.personalize_model(strict_model, None)[HEAD]
     assert not np.allclose(client.personalize_model(model, None)[HEAD], expected, atol=0.01)
-    monkeypatch.setattr("fallowmere.models.fraud.fit.measure_disagreement", lambda *_: 0.6)
+    monkeypatch.setattr("fallowmere.models.fraud.fit.measure_disagreement", lambda *_: disagreement)
     np.testing.assert_allclose(client.personalize_model(model, None)[HEAD], expected, atol=0.01)
 
 

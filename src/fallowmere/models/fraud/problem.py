@@ -100,8 +100,9 @@ class FraudProblem(StratifiedProblem):
         sample = add_source_model(draw_noisy_rows(train, rates, *counts, rng), self.bank, context)
         rows, fit = self.fit_sample(sample, point, context)
         if context.head == "local" and context.revision > FIFTH_REVISION:
-            if (fit.disagreement or 0) > OUTLIER_DISAGREEMENT and context.head_precision < MIN_HEAD_PRECISION:
-                # The estimate of the precision omits such a bank, whose labels are probably wrong.
+            is_doubtful = fit.disagreement is None or fit.disagreement > OUTLIER_DISAGREEMENT
+            if is_doubtful and context.head_precision < MIN_HEAD_PRECISION:
+                # The bank's labels are probably wrong, or too few to show whether they are.
                 rows, fit = self.fit_sample(
                     sample, point, replace(context, head_precision=MIN_HEAD_PRECISION)
                 )
