@@ -85,6 +85,7 @@ The authors, and the testers and reviewers that they name, are language models.
 - [State as a snapshot plus deltas](state-deltas.md)
 - [A commit in one round trip](one-round-trip-commit.md)
 - [Choosing the leading replica](leadership.md)
+- [The edges of replication](edges-of-replication.md)
 - [Replacing a slow leader](slow-leaders.md)
 - [Recovering from wiped and rolled-back disks](recovery-gate.md)
 - [Restarting a replica while another is down](restart-witness.md)
@@ -107,6 +108,7 @@ The authors, and the testers and reviewers that they name, are language models.
 
 - [The main job](main-job.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [The edges of aggregation](edges-of-aggregation.md)
 - [The roofline of a round on the reference network](round-roofline.md)
 - [Fan-in: from the last upload to the served state](fan-in.md)
 - [Fan-out: serving one view to many banks](fan-out.md)

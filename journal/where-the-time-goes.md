@@ -263,3 +263,16 @@ I had planned on rounds of 0.75 s. The kernels' gain was a sixth, not the half t
 
 The fixes since 16a64fb changed the server's step, the private heads, the elections and the durable writes of a round. Is the main job still useful within 120 s? Does a real power loss of all servers at peak lose a round?
 Do four runs at once still waste uploads, and how long does a lost aggregator stop 5,000 banks? One machine holds neither the tables nor the links, and cannot drop unsynced writes of separate disks. The reference network answers all four.
+
+**The answers,** one run each, for 86 core-hours.
+
+| Run | Commit | Version 1, s | AP | Median round, s |
+| --- | --- | --- | --- | --- |
+| Seed 0, before | 16a64fb | 91.6 | 0.3079 | 0.81 |
+| Seed 0 | f8c8016e | 96.7 | 0.3103 | 0.85 |
+| Seed 1 | f8c8016e | 93.9 | 0.2133 | 0.84 |
+| Seed 0, with a power loss of all servers in round 48 | 4e71f164 | 101.3 | 0.3070 | 0.83 |
+
+The fixes cost 2% to 5% of a round, if the difference is more than noise; a release now waits for the mirrors. The power loss cost 7.1 s between two commits and no round. It removed the event logs of the
+first 47 rounds, and the audit said what it could not check. [edges-of-aggregation.md](edges-of-aggregation.md#on-separate-machines) has the 5,000 banks and the four runs, whose first attempt showed a
+[bug](bugs/overlapping-merges-lose-blas-limit.md) that a second attempt with the same code did not. The first power loss was wasted: it truncated a file of the benchmark's launcher, which then did not restart the servers.

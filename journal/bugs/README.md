@@ -51,6 +51,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [The baselines predicted a small part of the frauds](baselines-miscalibrated.md)
 - [bfloat16 miscalibrated a model without numeric columns](bfloat16-without-numeric-columns.md)
 - [Calibration made a strong bounded column constant](bounded-column-made-constant.md)
+- [Each row of a burst counted as a fraud of its own](bursts-counted-as-frauds.md)
 - [The census's error decided how much a run overfitted](census-error-overfits.md)
 - [A proposal that was far better than its parent could get only half the weight](clipped-gains-tie.md)
 - [The trusted correction changed a bank's fraud rate](correction-shifts-fraud-rate.md)
@@ -62,9 +63,11 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A row's entity statistics contained its own label](entity-statistics-contain-own-label.md)
 - [Rows with equal features were held out wrongly, in two ways](equal-rows-held-out-together.md)
 - [Every upload of an ordinary run counted as clipped](every-upload-counted-as-clipped.md)
+- [An extended run was promoted on a comparison of its networks alone](extension-compared-by-network.md)
 - [FedNest memorized the trusted frauds of a small consortium](fednest-memorizes-trusted-frauds.md)
 - [Few trusted frauds misled the new error model](few-trusted-frauds-mislead-error-model.md)
 - [A full vocabulary took no new value](full-vocabulary-never-changes.md)
+- [At real size, a global head is below each bank alone (open)](global-head-below-its-reference.md)
 - [A time column and late labels collapsed the scores of new rows](late-labels-collapse-scores.md)
 - [The likelihood confuses frauds and label errors (partly open)](latent-classes-confused.md)
 - [Categories with equal fraud rates got very different scores](low-risk-scores-scatter.md)
@@ -72,6 +75,8 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [The mixture round closed without the only large bank, and the run discarded its trees](mixture-misses-large-bank.md)
 - [Timestamps of one day lost their signal](narrow-columns.md)
 - [A gradient of nearly 0 skipped the first training rounds](only-segment-skips-a-round.md)
+- [A private head was fitted to rows that the encoder had memorized](private-head-fits-memorized-rows.md)
+- [A private head learned the label errors of its bank as frauds (open)](private-head-learns-label-errors.md)
 - [A custom model with constrained parameters could not start](probe-stops-constrained-model.md)
 - [An unedited custom model with functional dropout was refused](random-model-refused-as-edited.md)
 - [A rare null code was read as a number](rare-null-code.md)
@@ -86,6 +91,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Concurrent merges shared one BLAS thread limit](shared-blas-limit.md)
 - [Errors that sources share were learned as frauds (open before convergence)](shared-errors-learned-as-frauds.md)
 - [Skewed counts were limited like time columns](skewed-counts-taken-for-times.md)
+- [A bank with 20 noisy fraud labels lost up to half of its average precision](small-bank-gets-weak-prior.md)
 - [One source for each channel hid most frauds](source-tied-to-channel.md)
 - [The source weights did not fall with a source's noise](source-weights-ignore-noise.md)
 - [A custom model with `nn.Embedding(sparse=True)` failed](sparse-embedding-fails.md)
@@ -111,6 +117,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`12.500` was read as a fraction without evidence](assumed-decimal-point.md)
 - [`current` kept a head that had been fitted again](current-keeps-replaced-head.md)
 - [A bank could not export the current version after 16 later runs](current-version-not-served.md)
+- [A running client kept a damaged export as `current`](damaged-current-stays.md)
 - [An empty numba cache file failed a run](damaged-kernel-cache.md)
 - [`evaluate --data` scored a model of 9d71605 on rows that it had fitted](evaluation-on-fitted-rows.md)
 - [`explain` cleared a rule source and blamed exact sources](explain-clears-rule-source.md)
@@ -144,36 +151,50 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [The budget restarted with each run](budget-restarts-with-each-run.md)
 - [Preflight, reconnections and duplicate processes escaped the budget](bytes-outside-the-meter.md)
 - [A client with a full disk printed tracebacks and named no directory](client-with-full-disk.md)
+- [`pause` and `revoke` waited for a merge that hung](commands-wait-for-hung-merge.md)
 - [Copying renewed certificates could end a running node](copying-certificates-ends-node.md)
 - [Cut-off and stalled uploads were undercharged](cut-off-uploads-undercharged.md)
 - [A restarted bank got no work until the attempt timed out](decline-outlives-its-process.md)
 - [A bank that declined for lack of budget never got its payload's outcome](declined-payload-gets-no-outcome.md)
+- [An aggregator kept the proof of a directive that it had ignored](deposed-leader-replaces-proof.md)
+- [A leader kept the arrays of every ended run](ended-runs-stay-in-memory.md)
 - [A bank's export added a missing bank without a name to the status](export-adds-nameless-bank.md)
 - [An extended run stalled at an aggregator that had restarted first](extended-run-has-no-challenge.md)
 - [A bank kept returning to a path that ended its connection during each upload](failback-after-lost-uploads.md)
 - [A bank kept returning to an aggregator that its uploads did not reach](failback-to-cut-uplink.md)
+- [A bank that raised `min_bank_count` stalled a round for three timeouts](forbidden-payload-stalls-round.md)
+- [One bank's full meter made the others upload again and again](full-meter-wastes-other-banks.md)
 - [A lower timeout released open grants early](grant-expiry-follows-settings.md)
 - [A lost disk forgot a bank's handshakes (open below 6.5 MB an hour)](handshakes-forgotten-with-disk.md)
 - [A bank's final head was fitted on the provisional index](head-fitted-on-first-index.md)
 - [A hedged download failed an assertion](hedged-download-has-two-winners.md)
+- [A built-in model's hung computation kept its bank from all runs](hung-built-in-model-keeps-bank.md)
 - [An aggregator whose latency rose was left out, but kept its banks](lagging-aggregator-keeps-banks.md)
 - [The leader decided whether a bundle's own run was masked](leader-decides-own-run-is-plain.md)
 - [After a pause of the leader, a bank uploaded twice](leader-pause-made-an-aggregator-lag.md)
 - [Healthy leaves were suspended as slower than the root](leaves-suspended-for-the-tree.md)
+- [Busy aggregators were suspended one after the other](loaded-aggregators-suspended.md)
+- [A run's long timeout kept its lost grants in every run's budget for days](lost-grant-outlasts-other-runs.md)
+- [One lost packet could take a distant aggregator for dead](lost-packet-ends-distant-link.md)
 - [Downloads and waits for budget outlasted their round](obsolete-work-not-cancelled.md)
 - [A fault of one run ended every leader, or the run for good](one-run-ends-the-service.md)
 - [A bank stayed with an aggregator that it could hear but not reach](one-way-cut-holds-bank.md)
 - [Open grants stalled a run after a clean stop](open-grants-after-clean-stop.md)
 - [An open round or a stored seal outlived the members, quorum and keys it was made under](open-round-outlives-its-settings.md)
+- [After two merges had overlapped, later ones ran on all threads of BLAS](overlapping-merges-lose-blas-limit.md)
+- [Two modified banks voided every masked round](partial-envelopes-void-rounds.md)
 - [A head of a partial table stayed until the next start](partial-head-until-restart.md)
+- [A paused bank delayed an evaluation round by 18 s](paused-bank-delays-evaluation.md)
 - [A proxy password outside Latin-1 crashed the client](proxy-password-outside-latin1.md)
 - [A pulled sum of the first masked round was always refused](pulled-masked-census-refused.md)
+- [An unauthenticated connection could hold 2 MB for 20 s](queued-connections-hold-memory.md)
 - [Refused handshakes delayed a bank for minutes](refused-start-delays-bank.md)
 - [A repeated `model rollback` went back two versions](repeated-commands.md)
 - [Earlier predictions stayed when the test table was being replaced](replaced-test-table.md)
 - [A restarted bank went back to the rounds of restored coordinators](restarted-bank-forgets-round.md)
 - [A restarted bank never caught up](restarted-bank-never-catches-up.md)
 - [Each restore of a bank's directory renewed the allowance of `preflight`](restored-meter-ignores-copy.md)
+- [On slow disks, a revocation stopped all aggregators at once](revocation-blocks-aggregators.md)
 - [A revoked certificate spent the budget of the readmitted bank](revoked-certificate-spends-budget.md)
 - [A starting replica accepted revocations from a revoked coordinator](revoked-coordinator-revokes-members.md)
 - [A round without a sum was committed empty, and counted](round-without-sum-counts.md)
@@ -181,11 +202,14 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Servers assumed too much about their hosts](servers-and-their-hosts.md)
 - [Stalls of the run service and its clients](service-limits-and-hangs.md)
 - [Slow banks were rarely or never merged](slow-banks-starved.md)
+- [With slow name lookups or a long round trip, a bank never learned which aggregator is near](slow-lookups-hide-distance.md)
 - [A slow uplink of an aggregator deposed the leader in every round](slow-uplink-deposes-leader.md)
 - [A bank spent its budget on one stale payload](stale-payload-resent.md)
 - [Stale payloads filled a sum until it overflowed](stale-payloads-overflow-sum.md)
 - [A bank that started before the coordinators used up its start reserve](start-order-uses-up-reserve.md)
+- [An aggregator's statement could exceed one write to etcd](statement-exceeds-write.md)
 - [A status request stopped the leader's rounds](status-blocked-the-leader.md)
+- [`run submit` accepted a run whose first upload cannot fit the budget](submitted-run-exceeds-budget.md)
 - [A half-written test table was scored, and a growing training table blocked the client](tables-that-keep-changing.md)
 - [A leader that could not dial its only aggregator retried one sum forever](undialable-aggregator.md)
 - [An unlisted aggregator, or an invalid sum, ended the leader's process](unlisted-aggregator-crashes-leaders.md)
@@ -194,14 +218,19 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [An upload without a verdict could stop a masked round](verdict-that-never-arrives.md)
 - [An aggregator that made rounds outlast their timeout was never suspended](very-slow-aggregator-not-suspended.md)
 - [A running bank trained on a view that mixed two histories](view-of-lost-round-kept.md)
+- [After the loss of an aggregator, hundreds of whole views filled the others' links](whole-views-fill-the-link.md)
+- [With 10,000 columns and a cohort of 1,024, round 1 deposed two leaders](widest-round-blocks-servers.md)
 - [A bank that lost its state was counted as a new bank](wiped-bank-counted-again.md)
 - [A masked sum that had wrapped around was merged](wrapped-sum-merged.md)
 
 ## Replication and recovery
 
+- [A restore from `abandoned/<number>` did not start, and then admitted a revoked bank](abandoned-copy-is-no-backup.md)
 - [One replica from an abandoned history erased the later rounds](abandoned-history-erases-rounds.md)
+- [Two replicas of three waited for a blob that both had noted as lost](absent-note-ignored-at-start.md)
 - [One damaged record crashed every start on a file system without hard links](archive-needs-hard-links.md)
 - [The audit could not recompute some rounds of upgraded runs](audit-of-upgraded-runs.md)
+- [A backup listed a finished run, but lacked its model](backup-lacks-finished-run.md)
 - [A backup of a follower lacked the view of a second run](backup-lacks-other-runs-blobs.md)
 - [A backup without `mirror.sqlite-wal` lost records when it was restored](backup-without-wal.md)
 - [A bank exported the old last round of an extended run](bank-exports-round-before-extension.md)
@@ -213,6 +242,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Two replicas without a link started generations against each other forever](competing-seeds.md)
 - [A zeroed sector of the mirror, or one digit in the log, crashed every start](damaged-file-crashes-replica.md)
 - [A deposed leader made the aggregators discard their uploads](deposed-leader-discards-uploads.md)
+- [A directory in `blobs/` was a storage failure](directory-among-blobs.md)
 - [A distant follower never caught up while masked rounds committed](distant-follower-never-catches-up.md)
 - [An emptied coordinator could take a stored run for one that it had helped to begin](emptied-replica-misses-round-zero.md)
 - [Emptying the state directories lost the key of a warm start](emptied-state-loses-category-key.md)
@@ -222,6 +252,8 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [One damaged commit log crashed `export`](export-with-damaged-log.md)
 - [One damaged file or hung disk at the seed blocked the healthy majority](faulty-seed-blocks-majority.md)
 - [After a change of `[retention]`, replicas were "fetching 9 blobs" forever](fetching-pruned-blobs.md)
+- [A member's election timeout stopped commits when the links became slower](fixed-election-timeout.md)
+- [A distant follower fell behind in bursts](follower-waits-for-omitted-write.md)
 - [A forced history had no majority before its first leader](forced-history-without-majority.md)
 - [One replica on the directory of an earlier trial erased the run](foreign-directory-erases-run.md)
 - [A key holder's reads kept a slow follower from promising](holder-reads-starve-promise.md)
@@ -243,6 +275,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A run went on after `pause` had answered](pause-lost-with-its-request.md)
 - [A pause of the seed delayed commits by a further 30 s](paused-seed-waits-for-export.md)
 - [Two planted bugs of the consensus simulation were caught only by chance](planted-bugs-caught-by-chance.md)
+- [Probes and downloads took slow links from the commits](probes-and-downloads-fill-slow-links.md)
 - [A joining replica removed the member of another that had just joined](promoted-member-removed.md)
 - [A reader of a running replica's log took half a record for a record](reader-splits-growing-line.md)
 - [A replica served before it had the archive](replica-serves-before-its-archive.md)
@@ -250,11 +283,13 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [The replica set of an older state directory was guessed](replica-set-inferred.md)
 - [A restored state directory passed for the original](restored-directory-reuses-inodes.md)
 - [A restored run never committed again, and `status` blamed missing banks](restored-run-blames-missing-banks.md)
+- [A follower that returned from a partition stopped all commits](returning-follower-stalls-commits.md)
 - [Two replicas that returned after an override did not rejoin](returning-replicas-block-each-other.md)
 - [A run that killed its leader did so at every leader, without end](run-kills-each-leader.md)
 - [Nothing told one run from the next](runs-without-identity.md)
 - [A part of a large seal was taken for a reference](seal-part-taken-for-reference.md)
 - [A seed that lacked one old blob and one link blocked all replicas](seed-waits-for-retained-blob.md)
+- [One silent connection between replicas stopped commits for a minute](silent-connection-stalls-commits.md)
 - [`simulate --output` overwrote a deployment's bundles](simulate-overwrites-bundles.md)
 - [One slow disk kept all replicas from starting a generation](slow-disk-blocks-new-generation.md)
 - [Slow Raft elections ended one generation after another](slow-elections-end-generations.md)
@@ -262,6 +297,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [Slow servers were taken for dead ones](slow-taken-for-dead.md)
 - [A follower dropped its only copy of an acknowledged state](staged-state-dropped.md)
 - [A test emptied an aggregator that had not started yet](test-deletes-state-too-early.md)
+- [A round waited for twelve fsyncs](twelve-fsyncs-a-round.md)
 - [With two of five replicas down, two overlapping restarts stopped commits](two-restarts-of-five.md)
 - [An unfinished run was taken for the next one, whose warm start had the same path](unfinished-run-ignores-new-warm-start.md)
 - [`finished_runs` deleted the states of unfinished runs](unfinished-runs-expired.md)
@@ -287,10 +323,12 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`provision` recommended a new category key for a warm start](new-category-key-for-warm-start.md)
 - [A node ran with another node's certificate](node-with-another-certificate.md)
 - [The norm checks did not see half the modulus](odd-check-coefficients.md)
+- [By default the operator can unmask every upload](operator-knows-masking-keys.md)
 - [A readmitted bank's bundle had no category key](readmitted-bank-lacks-category-key.md)
 - [`rekey --request` certified the same key again](rekey-accepts-same-key.md)
 - [`rekey` wrote an outdated `run.toml` or host](rekey-uses-outdated-settings.md)
 - [A restore readmitted a revoked bank](restore-readmits-revoked-bank.md)
+- [A restored authority named the earlier category key](restored-authority-names-earlier-key.md)
 - [A revocation was lost between two runs](revocation-lost-in-next-run.md)
 - [A revoked operator revoked a bank through a replica that was cut off](revocation-through-cut-off-replica.md)
 - [`revoke` revoked nothing after the authority was restored](revoke-after-authority-restore.md)
@@ -298,6 +336,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`revoke` missed certificates that a restored registry lacks](revoke-misses-readmission.md)
 - [`revoke` missed a new key that no server had seen](revoke-misses-unseen-key.md)
 - [`revoke` reported that it had no effect when it had](revoke-reports-no-effect.md)
+- [`revoke` missed a later `rekey` if the operator's clock was behind](revoke-with-slow-clock.md)
 - [Replacing the category key stopped schedules and warm starts](schedule-keeps-replaced-key.md)
 - [A departed bank held the next run's category key](second-departure-keeps-category-key.md)
 - [Masked sums of small matrices overflowed](small-matrix-overflow.md)
@@ -317,6 +356,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [`audit` dated a payload by an older grant](audit-dates-payload-by-grant.md)
 - [`audit` reported a false merge in the last round of a baseline](audit-depends-on-option-order.md)
 - [After a restore, `audit` said that durability held](audit-hides-restored-loss.md)
+- [The audit missed lost states and models, and wrong promotions](audit-misses-losses-and-promotions.md)
 - [The audit of a correct history stayed inconclusive after a join and replaced disks](audit-needs-log-for-bank-count.md)
 - [The audit of a run of e486f15 became inconclusive](audit-of-earlier-encoding.md)
 - [`audit` passed without the servers' evidence](audit-passes-without-evidence.md)

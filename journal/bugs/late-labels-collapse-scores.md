@@ -59,3 +59,7 @@ do not confirm that by 3 nats, the client and `export` now name the column, the 
 their scores were right, because the trusted rows set the rate. The shared head has no limits.
 
 **Test.** `tests/models/test_label_delay.py`. The day counter and both declared cases fail without the fix. The timestamp and the date pass there on that seed.
+
+**Format.** A scorer of 8324d74 would ignore an export's gaps without a message, so such an export has format version 6, which it refuses.
+
+**False warnings.** On three splits of the ULB data, whose columns are principal components, the warning about a column that may follow the calendar appeared six times in the first two.

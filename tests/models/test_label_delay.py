@@ -16,6 +16,7 @@ from fallowmere.models.logistic import apply_sigmoid
 from fallowmere.models.range_limits import NO_LIMIT, apply_range_limits, fit_range_limits
 from fallowmere.serving.export import export_model, load_export
 from fallowmere.serving.fraud_rates import describe_fraud_rates
+from fallowmere.training.tensor_files import read_tensor_file
 from tests.models.test_fraud_model import score_test_rows
 from tests.serving.test_export import run_onnx
 from tests.support.frame_banks import BANK_IDS, read_test_column, write_banks
@@ -85,6 +86,7 @@ def test_undeclared_week_does_not_lower_the_scores_with_few_trusted_frauds(tmp_p
 
     export_model(simulator.get_model(), open_local_bank(directory), tmp_path / "export")
     assert RANGE_GAPS in load_export(tmp_path / "export").parameters
+    assert read_tensor_file(tmp_path / "export/model.safetensors").metadata["format_version"] == "6"
     np.testing.assert_allclose(
         run_onnx(tmp_path / "export", directory / "bank-0/test.parquet"),
         score_test_rows(simulator, directory, "bank-0")[1],

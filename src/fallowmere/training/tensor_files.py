@@ -17,8 +17,9 @@ from fallowmere.hashing import compute_digest
 SAFETENSORS_FILE_NAME = "model.safetensors"
 DIGEST_KEY = "digest"
 FORMAT_VERSION_KEY = "format_version"
-EXPORT_FORMAT_VERSION = "5"  # A reader of version 4 would ignore the trees, and so give wrong scores.
-VERSIONS_WITH_DIGEST = ("4", EXPORT_FORMAT_VERSION)
+# A reader of version 4 would ignore the trees, and one of version 5 the range gaps, and so give wrong scores.
+EXPORT_FORMAT_VERSION, VERSION_WITHOUT_GAPS = "6", "5"
+VERSIONS_WITH_DIGEST = ("4", VERSION_WITHOUT_GAPS, EXPORT_FORMAT_VERSION)
 VERSIONS_WITHOUT_DIGEST = ("1", "2", "3")
 DAMAGED_EXPORT_ADVICE = "copy or export it again"
 

@@ -24,6 +24,7 @@ from fallowmere.bilevel.problem import (
     INITIAL_ENCODER,
     NEWTON_HEAD,
     OUTLIER_COUNT,
+    RANGE_GAPS,
     ROW_SKETCH,
     SCORED_BLOCKS,
     TREE_WEIGHT,
@@ -59,6 +60,7 @@ from fallowmere.training.settings import TrainingSettings
 from fallowmere.training.tensor_files import (
     EXPORT_FORMAT_VERSION,
     FORMAT_VERSION_KEY,
+    VERSION_WITHOUT_GAPS,
     TensorFile,
     read_tensor_file,
 )
@@ -112,7 +114,8 @@ def create_export_file(model: SharedModel, blocks: Arrays) -> TensorFile:
     tensors |= {SCALING_PREFIX + name: array for name, array in scaling.to_arrays().items()}
     fields = msgspec.to_builtins(model.header)
     metadata = {name: msgspec.json.encode(value).decode() for name, value in fields.items()}
-    return TensorFile(tensors, metadata | {FORMAT_VERSION_KEY: EXPORT_FORMAT_VERSION})
+    version = EXPORT_FORMAT_VERSION if PARAMETERS_PREFIX + RANGE_GAPS in tensors else VERSION_WITHOUT_GAPS
+    return TensorFile(tensors, metadata | {FORMAT_VERSION_KEY: version})
 
 
 def check_parent_blob(blob: Buffer, settings: TrainingSettings, schema: Schema) -> None:
