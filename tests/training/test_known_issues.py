@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fallowmere.training.job import is_large_consortium
 from tests.support.encodings import ROW_COUNT, create_rows, score_rows, train_banks
 from tests.training.test_plain_census import estimate_fraud_count
 
@@ -25,3 +26,8 @@ def test_unmasked_run_counts_the_fraud_labels_of_any_large_bank(tmp_path):
     """The total is nearly that bank's own count, which its secret factor must hide."""
     counts = [estimate_fraud_count(tmp_path / f"data-{seed}", (4000, 5, 5), seed) for seed in range(6)]
     assert min(counts) > 4000 / 3, counts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_pilot_of_three_among_200_listed_banks_gets_the_smaller_network():
+    assert not is_large_consortium(bank_count=200, cohort_size=3)
