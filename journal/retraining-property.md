@@ -74,7 +74,8 @@ The limit of 5 also gave -0.6% to +2.2% on eight further consortia of 6 to 20 ba
 - Equal banks with 52 columns lost up to 3%. The evaluation now [tests the precision](bugs/private-head-fits-memorized-rows.md).
 - Where one of four banks has label errors of its own, the shared head gave those rows 1.6 to 2.0 times their frauds on three seeds. With 10 they get 1.2 to 1.4, as with 40, which is why I chose 10. A stronger prior for that bank during training did not help, and a very strong one made it 5 to 8 times. That bank's own head gives 6 to 8 times under either limit.
 
-The public data sets were not measured. The large network keeps its limit of 5.
+The large network keeps its limit of 5. On public data, with all fixes since 16a64fb and one run for each of three splits, `ieee` went from 0.526, 0.501 and 0.505 to 0.527, 0.514 and 0.513.
+`ulb`, which has 142 test frauds, went from 0.791, 0.736 and 0.770 to 0.787, 0.728 and 0.769, before [the last of them](bugs/small-bank-gets-weak-prior.md). The other two sets were not measured.
 
 Two more ideas failed. The same initial weights for the old columns, after one is added, left three of four cases in violation. A lower limit in the final fit alone gained 5%, so the encoder must train under it.
 A more precise census would reveal more of a bank's count to whoever compares sums, so I left it.
