@@ -170,6 +170,7 @@ The testers, reviewers and developers that they name are language models. [docs/
 - [A hedged download failed an assertion](hedged-download-has-two-winners.md)
 - [A built-in model's hung computation kept its bank from all runs](hung-built-in-model-keeps-bank.md)
 - [An aggregator whose latency rose was left out, but kept its banks](lagging-aggregator-keeps-banks.md)
+- [A delayed `model promote` returned every bank to an older version](late-promotion-undoes-new-version.md)
 - [The leader decided whether a bundle's own run was masked](leader-decides-own-run-is-plain.md)
 - [After a pause of the leader, a bank uploaded twice](leader-pause-made-an-aggregator-lag.md)
 - [Healthy leaves were suspended as slower than the root](leaves-suspended-for-the-tree.md)

@@ -363,3 +363,15 @@ def test_unwritable_state_directory_does_not_prevent_a_submission(tmp_path):
     (tmp_path / "file").touch()
     with reserve_run_id(tmp_path / "file" / "state", b"request") as run_id:
         assert len(run_id) == 16
+
+
+def test_promotion_of_the_latest_version_is_refused_if_another_arrives_before_it():
+    state = create_service_with_version().state
+    (series,) = state.models.values()
+    request = PromoteVersion(series.name, 1, is_implicit=True)
+    second = msgspec.structs.replace(series.get_version(1), number=2)
+    state = state.put_series(series.add_version(second).promote_version(2))
+    with pytest.raises(InputError, match="version 1 is no longer the latest"):
+        change_model(state, request, 0.0)
+    named = change_model(state, PromoteVersion(series.name, 1), 0.0)
+    assert named.get_series(series.name).current_number == 1

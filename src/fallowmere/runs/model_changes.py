@@ -26,6 +26,11 @@ def change_model(state: ServiceState, request: ModelRequest, now: float) -> Serv
     if earlier is not None and _is_repeat(state, request, earlier, now):
         _check_repeat(series, earlier, request.number)
         return state
+    if request.is_implicit and not is_rollback and request.number != series.next_number - 1:
+        raise InputError(
+            f"version {series.next_number - 1} of {series.name!r} was added while this command was sent, "
+            f"so version {request.number} is no longer the latest. Repeat the command, or name the version"
+        )
     changed = (series.roll_back_version if is_rollback else series.promote_version)(request.number)
     assert changed.current_number is not None
     is_unconfirmed = request.is_implicit and changed != series
